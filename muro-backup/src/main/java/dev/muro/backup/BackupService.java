@@ -4,6 +4,7 @@ import dev.muro.backup.repository.BackupIndex;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.RestorePoint;
+import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -42,6 +43,7 @@ public final class BackupService {
   private final BackupContext node;
   private final JobService jobs;
   private final VersionPin pin;
+  private final RestoreJob restores;
 
   /** Lets this node own the jobs and work for them. {@code tracker} must observe its store. */
   public BackupService(BackupContext node, ChangeTracker tracker, Executor taskExecutor) {
@@ -51,16 +53,34 @@ public final class BackupService {
     TaskService tasks = new TaskService(node, tracker, taskExecutor);
     jobs.registerType(SNAPSHOT_KIND, new BackupJob(node, tasks, pin, false));
     jobs.registerType(ARCHIVE_KIND, new BackupJob(node, tasks, pin, true));
-    jobs.registerType(RESTORE_KIND, new RestoreJob(node, tasks));
+    restores = new RestoreJob(node, tasks);
+    jobs.registerType(RESTORE_KIND, restores);
   }
 
   static boolean isBackupJob(JobRecord job) {
     return job.kind().equals(SNAPSHOT_KIND) || job.kind().equals(ARCHIVE_KIND);
   }
 
-  /** Keeps the versions that interrupted jobs need. Call it every few seconds. */
+  /**
+   * Keeps the versions that interrupted jobs need, and undoes a lost restore. Call it every few
+   * seconds.
+   */
   public void refreshPin() {
     pin.refreshPin();
+    undoOrphanedRestore();
+  }
+
+  /**
+   * A recovery can keep the catalog's mark of a restore, and lose its job. A job without a payload
+   * then fails, which empties the cluster and removes the mark.
+   */
+  private void undoOrphanedRestore() {
+    if (jobs.isScheduler()
+        && node.catalogs().getCache().getCatalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE
+        && findUnfinishedJob(RESTORE_KIND, RESTORE_KIND).isEmpty()
+        && restores.isClusterClaimed()) {
+      var _ = jobs.startJob(RESTORE_KIND, RESTORE_KIND, Bytes.EMPTY);
+    }
   }
 
   /** Returns all jobs as operators see them; see {@link RecoveryPoints#describeJobs}. */
@@ -181,7 +201,9 @@ public final class BackupService {
         encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
     RestoreJob.Request request =
         findUnfinishedJob(RESTORE_KIND, RESTORE_KIND)
-            .filter(job -> time == null && job.state() != JobState.REVERTING)
+            .filter(
+                job ->
+                    time == null && !job.payload().isEmpty() && job.state() != JobState.REVERTING)
             .map(job -> RestoreJob.Request.CODEC.decode(job.payload()))
             .filter(running -> isSameSource(running.location(), source))
             .orElseGet(() -> createRequest(source, time));

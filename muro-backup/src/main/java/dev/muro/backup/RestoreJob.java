@@ -10,7 +10,9 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SchemaObject;
+import dev.muro.catalog.SchemaObject.ClearedVersion;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.AddedField;
@@ -108,15 +110,25 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     return job.findCheckpoint(Checkpoint.CODEC)
             .filter(saved -> saved.clusterId() != node.getClusterId())
             .isPresent()
-        && node.catalogs()
-            .readFresh(SystemKeys.CATALOG)
-            .value()
-            .map(StoredCatalog::decode)
-            .filter(stored -> stored.catalog().nextKeySpaceId() < Catalog.RESTORING_KEY_SPACE)
-            .isPresent();
+        && !isClusterClaimed();
+  }
+
+  /** Returns whether the newest catalog has the mark of a running restore. */
+  boolean isClusterClaimed() {
+    return node.catalogs()
+        .readFresh(SystemKeys.CATALOG)
+        .value()
+        .map(StoredCatalog::decode)
+        .filter(stored -> stored.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE)
+        .isPresent();
   }
 
   private void restoreBackup(JobContext job) {
+    if (job.getJob().payload().isEmpty()) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the restore began in the loss window of a recovery, and was undone; start it again");
+    }
     if (hasEndedBeforeRecovery(job)) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -146,7 +158,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       }
       if (start.fileCount() == 0 && start.timestamp() == start.snapshot().timestamp()) {
         // An emptied cluster still has its batches and the counters of its sequences.
-        var _ = clearSpans(job, List.of(Span.USER));
+        clearAllRows(job);
         job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, RestoreJob::deleteDatabaseKeys);
         new GroupPlacer(node).createGroups(job, snapshot.groups());
       }
@@ -250,6 +262,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
             .allMatch(
                 object ->
                     object instanceof DataRemoval
+                        || object instanceof ClearedVersion
                         || object instanceof KeySpacePlacement
                         || (object instanceof SchemaObject.Access(AccessControl access)
                             && access.isEmpty()))) {
@@ -301,6 +314,17 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     spans.add(Span.ofKey(SystemKeys.RESTORED_CATALOG));
     Futures.await(node.getClient().fence(SpanSets.normalize(spans), version));
     return version;
+  }
+
+  private void clearAllRows(JobContext job) {
+    List<ClearedVersion> cleared = List.of(new ClearedVersion(clearSpans(job, List.of(Span.USER))));
+    node.catalogs()
+        .changeCatalogAndKeys(
+            (stored, transaction) -> {
+              job.getJob().getFence().guardTransaction(transaction);
+              return stored.withCatalog(
+                  ClearedVersion.replaceIn(stored.catalog(), cleared).incrementVersion());
+            });
   }
 
   /** Clears {@code spans} in a stage of their own, and returns the version of the next stage. */
@@ -398,30 +422,32 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
               job.finishJob(transaction, null);
               long version = 1 + Math.max(stored.catalog().version(), restored.catalog().version());
               return new StoredCatalog(
-                  renumberRoles(restored.catalog(), stored.catalog()).withVersion(version),
+                  replaceCatalog(
+                          RowRewrite.recordForAll(restored.catalog(), timestamp), stored.catalog())
+                      .withVersion(version),
                   timestamp,
                   restored.rewrites(),
                   restored.handledLosses());
             });
   }
 
-  /** An open session of a dropped role must not become a role of {@code replacement}. */
-  private static Catalog renumberRoles(Catalog replacement, Catalog previous) {
-    return AccessControl.of(replacement)
-        .renumberAbove(AccessControl.of(previous))
-        .storeIn(replacement);
+  /**
+   * Returns {@code replacement} with the clearing that {@code previous} records, and with new role
+   * identifiers, since an open session of a dropped role must not become one of its roles.
+   */
+  private static Catalog replaceCatalog(Catalog replacement, Catalog previous) {
+    return ClearedVersion.replaceIn(
+        AccessControl.of(replacement)
+            .renumberAbove(AccessControl.of(previous))
+            .storeIn(replacement),
+        previous.listObjects(ClearedVersion.class));
   }
 
   /** Undoes the rewrites that have not switched. */
   private static StoredCatalog adaptCatalog(StoredCatalog original) {
     StoredCatalog result = original;
     for (RewriteJob rewrite : original.rewrites()) {
-      result =
-          RewriteSteps.cancelJob(
-              result,
-              rewrite,
-              new RewriteJob.Failure(
-                  SqlState.QUERY_CANCELED, "the rewrite was cancelled by a restore", null));
+      result = RewriteSteps.cancelJob(result, rewrite, RewriteJob.RESTORE);
     }
     return result;
   }
@@ -429,17 +455,18 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** Removes what was written, so that another restore can follow. */
   @Override
   public void revertJob(JobContext job) {
-    if (job.findCheckpoint(Checkpoint.CODEC).isEmpty() || hasEndedBeforeRecovery(job)) {
+    // The mark without a checkpoint is that of a job which a recovery has lost.
+    if (!isClusterClaimed()) {
       return;
     }
-    var _ = clearSpans(job, List.of(Span.USER));
+    clearAllRows(job);
     node.catalogs()
         .changeCatalogAndKeys(
             (stored, transaction) -> {
               deleteDatabaseKeys(transaction);
               job.finishJob(transaction, job.getJob().progress().error());
               return stored.withCatalog(
-                  renumberRoles(Catalog.EMPTY, stored.catalog())
+                  replaceCatalog(Catalog.EMPTY, stored.catalog())
                       .withVersion(stored.catalog().version() + 1));
             });
   }

@@ -44,6 +44,10 @@ public record RewriteJob(
       new Failure(
           SqlState.QUERY_CANCELED, "the rewrite was cancelled by a recovery from lost data", null);
 
+  /** The failure of a job that was running at the time of a restored backup. */
+  public static final Failure RESTORE =
+      new Failure(SqlState.QUERY_CANCELED, "the rewrite was cancelled by a restore", null);
+
   /** The steps, in order. Transactions of two consecutive phases may run at the same time. */
   public enum Phase {
     /** The new key spaces are moved to the nodes of the rows that will fill them. */

@@ -5,7 +5,9 @@ import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * The last rewrite that changed a table's stored rows. A copy from before it lacks rows or values
@@ -49,6 +51,21 @@ public record RowRewrite(int tableId, long timestamp, boolean isLost) implements
       }
     }
     return result;
+  }
+
+  /** Records that the rows of all tables were written by {@code timestamp}. Lost ones stay so. */
+  public static Catalog recordForAll(Catalog catalog, long timestamp) {
+    Set<Integer> lostIds =
+        catalog.listObjects(RowRewrite.class).stream()
+            .filter(RowRewrite::isLost)
+            .map(RowRewrite::tableId)
+            .collect(Collectors.toSet());
+    return SchemaObjects.replaceObjects(
+        catalog,
+        RowRewrite.class::isInstance,
+        catalog.tables().keySet().stream()
+            .<SchemaObject>map(id -> new RowRewrite(id, timestamp, lostIds.contains(id)))
+            .toList());
   }
 
   /** Replaces {@link #UNCOMMITTED} with the result of {@code commitTimestamp}. */

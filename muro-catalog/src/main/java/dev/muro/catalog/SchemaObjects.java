@@ -177,6 +177,7 @@ public final class SchemaObjects {
                   SchemaObject.Access _,
                   SchemaObject.Schema _,
                   SchemaObject.DroppedAtCommit _,
+                  SchemaObject.ClearedVersion _,
                   ObjectComment _,
                   RelationOid _,
                   RowRewrite _,

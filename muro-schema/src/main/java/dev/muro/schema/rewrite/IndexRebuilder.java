@@ -41,6 +41,17 @@ public final class IndexRebuilder {
     this.rewrites = rewrites;
   }
 
+  /** Returns {@code stored} without its finished rebuilds, so that failed ones are tried again. */
+  public static StoredCatalog forgetRebuilds(StoredCatalog stored) {
+    return new StoredCatalog(
+        stored.catalog(),
+        stored.minimumTimestamp(),
+        stored.rewrites().stream()
+            .filter(job -> !job.isFinished() || !job.reason().startsWith(REASON_PREFIX))
+            .toList(),
+        stored.handledLosses());
+  }
+
   /** Blocks until the jobs have started. Any number of nodes may call it, each on one thread. */
   public void startRebuilds() {
     StoredCatalog cached = cache.getCurrent();
@@ -87,6 +98,7 @@ public final class IndexRebuilder {
     for (RewriteJob job : stored.rewrites()) {
       if (job.failure() != null
           && !job.failure().equals(RewriteJob.RECOVERY)
+          && !job.failure().equals(RewriteJob.RESTORE)
           && job.reason().startsWith(REASON_PREFIX)
           && failedReasons.add(job.reason())) {
         LOG.warn("the {} failed: {}", job.reason(), job.failure().message());

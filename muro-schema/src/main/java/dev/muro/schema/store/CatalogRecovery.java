@@ -5,6 +5,7 @@ import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
@@ -21,6 +22,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.replica.recovery.RecoveryPlan;
 import dev.muro.replica.recovery.RecoveryPlanner;
 import dev.muro.replica.recovery.Survey;
+import dev.muro.schema.rewrite.IndexRebuilder;
 import dev.muro.schema.rewrite.RewriteSteps;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.state.OfflineGroupState;
@@ -49,8 +51,12 @@ public final class CatalogRecovery {
 
   private final RecoveryPlan plan;
 
-  private CatalogRecovery(RecoveryPlan plan) {
+  /** The keys of the copies that {@code plan} ignores, since they precede a restore. */
+  private final List<Span> obsoleteSpans;
+
+  private CatalogRecovery(RecoveryPlan plan, List<Span> obsoleteSpans) {
     this.plan = plan;
+    this.obsoleteSpans = obsoleteSpans;
   }
 
   /**
@@ -82,22 +88,31 @@ public final class CatalogRecovery {
             .map(StoredCatalog::decode)
             .max(Comparator.comparingLong(stored -> stored.catalog().version()))
             .orElseThrow();
-    RecoveryPlan plan =
-        RecoveryPlanner.computePlan(
-            survey, createPlacementRule(newest.catalog(), survey.membership()));
+    Function<List<Span>, Predicate<NodeId>> placementRule =
+        createPlacementRule(newest.catalog(), survey.membership());
+    RecoveryPlan plan = RecoveryPlanner.computePlan(survey, placementRule);
     if (plan.losses().isEmpty()) {
       return plan.withApplicationPart(
           List.of(),
           RecoveredSchema.CODEC.encode(new RecoveredSchema(newest.encode(), List.of(), List.of())));
     }
     RecoveryPlan.Group system = plan.getSystemGroup();
-    return new CatalogRecovery(plan)
-        .addCatalog(
-            newest,
-            CatalogReport.decode(
-                system.source() instanceof RecoveryPlan.LocalCopy
-                    ? Objects.requireNonNull(survey.reports().get(system.sourceNode())).details()
-                    : Bytes.EMPTY));
+    CatalogReport systemReport =
+        CatalogReport.decode(
+            system.source() instanceof RecoveryPlan.LocalCopy
+                ? Objects.requireNonNull(survey.reports().get(system.sourceNode())).details()
+                : Bytes.EMPTY);
+    StoredCatalog chosen =
+        new CatalogRecovery(plan, List.of())
+            .chooseCatalog(newest, StoredCatalog.decode(systemReport.storedCatalog()));
+    ObsoleteCopies obsolete = new ObsoleteCopies(chosen.catalog());
+    List<Span> obsoleteSpans = obsolete.listSpans(plan);
+    return new CatalogRecovery(
+            obsoleteSpans.isEmpty()
+                ? plan
+                : RecoveryPlanner.computePlan(obsolete.removeFrom(survey), placementRule),
+            obsoleteSpans)
+        .addCatalog(newest, chosen, systemReport);
   }
 
   private static Function<List<Span>, Predicate<NodeId>> createPlacementRule(
@@ -118,8 +133,7 @@ public final class CatalogRecovery {
     };
   }
 
-  private RecoveryPlan addCatalog(StoredCatalog newest, CatalogReport system) {
-    StoredCatalog stored = StoredCatalog.decode(system.storedCatalog());
+  private StoredCatalog chooseCatalog(StoredCatalog newest, StoredCatalog stored) {
     // If all rows went back to before a rewrite, the catalog that went back with them still reads
     // them.
     boolean goesBack =
@@ -128,8 +142,12 @@ public final class CatalogRecovery {
             && findHighestFence(List.of(Span.USER)) <= stored.catalog().version()
             && listGroups(List.of(Span.USER)).stream()
                 .allMatch(group -> !listLosses(group.getSpans()).isEmpty());
-    StoredCatalog chosen = goesBack ? stored : newest;
+    return goesBack ? stored : newest;
+  }
 
+  private RecoveryPlan addCatalog(
+      StoredCatalog newest, StoredCatalog chosen, CatalogReport system) {
+    StoredCatalog stored = StoredCatalog.decode(system.storedCatalog());
     long timestamp =
         1
             + plan.groups().stream()
@@ -206,11 +224,12 @@ public final class CatalogRecovery {
    * gone.
    */
   private StoredCatalog repairCatalog(StoredCatalog chosen) {
-    StoredCatalog result = chosen;
+    StoredCatalog result = IndexRebuilder.forgetRebuilds(chosen);
     for (RewriteJob job : chosen.rewrites()) {
       result = RewriteSteps.cancelJob(result, job, RewriteJob.RECOVERY);
     }
-    Catalog catalog = result.catalog();
+    // A group that starts without a copy lacks the restore's fence too.
+    Catalog catalog = SchemaObject.ClearedVersion.replaceIn(result.catalog(), List.of());
     List<TableDescriptor> lostTables = listLostTables(catalog);
     for (TableDescriptor table : lostTables) {
       catalog = new RowRewrite(table.id(), 0, true).addTo(catalog);
@@ -241,7 +260,7 @@ public final class CatalogRecovery {
               return listLosses(listRowSpans(table)).stream()
                       .anyMatch(
                           loss ->
-                              loss.closedTimestamp() > 0
+                              (loss.closedTimestamp() > 0 || overlaps(obsoleteSpans, loss.spans()))
                                   && loss.closedTimestamp() < rewriteTimestamp)
                   || findHighestFence(listRowSpans(table)) > catalog.version() + 1;
             })

@@ -1,8 +1,11 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.backup.repository.BackupLocation;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.InvalidIndexes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -133,20 +136,169 @@ class LossWindowTest {
     cluster.crashNode(listNodes(2).getFirst());
     waitForRestoredTable();
     cluster.runStatement(4, "INSERT INTO damaged VALUES (3)");
-    cluster.setDisabledNodes(listNodes(0, 1));
-    listNodes(0, 1).forEach(cluster::crashNode);
-    cluster.startStoppedNodes();
-    runForMillis(5000);
 
-    new SqlRecovery(cluster).recoverCluster();
+    recoverWithout(0, 1);
 
     runForMillis(60_000);
     assertThat(listIds("damaged")).containsExactly(1L, 2L, 3L);
     assertThat(listRestoreJobs()).extracting(JobRecord::state).containsExactly(JobState.FAILED);
   }
 
+  /** The only copy of the system group lacks the job, and another node's cache has its mark. */
+  @Test
+  void restoreWhoseJobIsLostIsUndone(@TempDir Path directory) {
+    BackupLocation location = takeBackup(directory);
+    cluster.runStatement(0, "DROP TABLE damaged");
+    cluster.crashNode(listNodes(2).getFirst());
+    startImport(location);
+
+    recoverWithout(0, 1);
+
+    runForMillis(30_000);
+    assertThat(listRestoreJobs()).extracting(JobRecord::state).containsExactly(JobState.FAILED);
+    cluster.runStatement(4, "CREATE TABLE fresh (id bigint PRIMARY KEY)");
+    assertThat(listIds("fresh")).isEmpty();
+  }
+
+  /** The table that was dropped before the restore had the key space of the restored one. */
+  @Test
+  void copyFromBeforeARestoreIsNotUsed(@TempDir Path directory) {
+    BackupLocation location = takeBackup(directory);
+    cluster.runStatement(0, "INSERT INTO damaged VALUES (7)");
+    runForMillis(5000);
+    cluster.crashNode(listNodes(5).getFirst());
+    cluster.runStatement(0, "DROP TABLE damaged");
+    startImport(location);
+    waitForRestoredTable();
+    runForMillis(15_000);
+    // The survivors have no newer copy.
+    cluster.await(
+        getAdmin()
+            .changeReplicas(
+                cluster
+                    .getFirstNode()
+                    .getData()
+                    .replicas()
+                    .getDirectory()
+                    .getLayout()
+                    .locateKey(
+                        cluster
+                            .getFirstNode()
+                            .getCatalog()
+                            .getTable("damaged")
+                            .listSpans()
+                            .getFirst()
+                            .start())
+                    .getGroupId(),
+                GroupAdmin.ANY_GENERATION,
+                listNodes(2, 3, 4)));
+    runForMillis(15_000);
+
+    recoverWithout(2, 3, 4);
+
+    assertThatThrownBy(() -> cluster.runStatement(0, "SELECT id FROM damaged"))
+        .hasMessageContaining("accept_table_loss");
+    cluster.runStatement(0, "CALL muro.accept_table_loss('damaged')");
+    cluster.runStatement(0, "INSERT INTO damaged VALUES (3)");
+    assertThat(cluster.runStatement(0, "SELECT id FROM damaged").rows())
+        .map(row -> row[0])
+        .containsExactly(3L);
+  }
+
+  @Test
+  void copyFromTheMiddleOfARestoreMarksItsTableAsLost(@TempDir Path directory) {
+    importBackup(directory);
+    cluster.crashNode(listNodes(5).getFirst());
+    waitForRestoredTable();
+
+    recoverWithout(3, 4);
+
+    assertThatThrownBy(() -> cluster.runStatement(0, "SELECT id FROM damaged"))
+        .hasMessageContaining("accept_table_loss");
+  }
+
+  @Test
+  void restoredIndexWhoseRebuildWasRunningIsRebuilt(@TempDir Path directory) {
+    BackupLocation location = takeBackup(directory);
+    startIndexRebuild();
+    takeSnapshot(location);
+    runForMillis(15_000);
+    cluster.runStatement(0, "DROP TABLE damaged");
+
+    startImport(location);
+    waitForRestoredTable();
+
+    assertThat(listInvalidIndexes()).isNotEmpty();
+    runForMillis(30_000);
+    assertThat(listInvalidIndexes()).isEmpty();
+  }
+
+  @Test
+  void rebuildThatFailedBeforeARecoveryIsTriedAgain(@TempDir Path directory) {
+    takeBackup(directory);
+    startIndexRebuild();
+    long jobId =
+        cluster
+            .getFirstNode()
+            .getData()
+            .catalogStore()
+            .getCache()
+            .getCurrent()
+            .rewrites()
+            .getLast()
+            .id();
+    cluster.runStatement(0, "CALL muro.cancel_job(" + jobId + ")");
+    runForMillis(30_000);
+    assertThat(listInvalidIndexes()).isNotEmpty();
+
+    recoverWithout(3, 4);
+
+    runForMillis(60_000);
+    assertThat(listInvalidIndexes()).isEmpty();
+  }
+
+  private void startIndexRebuild() {
+    cluster.runStatement(0, "CREATE INDEX ON damaged ((id + 1))");
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node ->
+                node.getData()
+                    .catalogStore()
+                    .changeCatalog(
+                        stored ->
+                            stored.withCatalog(
+                                InvalidIndexes.invalidateIndexes(
+                                        stored.catalog(), stored.catalog().tables().values())
+                                    .incrementVersion()))));
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> cluster.getFirstNode().getCatalog().getTable("damaged").isBeingRewritten(),
+            SqlCluster.AWAIT_TIMEOUT);
+  }
+
+  private List<IndexDescriptor> listInvalidIndexes() {
+    return InvalidIndexes.listIndexes(cluster.getFirstNode().getCatalog().getTable("damaged"));
+  }
+
+  /** Loses {@code sites}, starts all other nodes, and recovers. */
+  private void recoverWithout(int... sites) {
+    cluster.setDisabledNodes(listNodes(sites));
+    listNodes(sites).forEach(cluster::crashNode);
+    cluster.startStoppedNodes();
+    runForMillis(5000);
+    new SqlRecovery(cluster).recoverCluster();
+  }
+
   /** Runs a restore until it has written its rows to the sites 3 to 5, but not its catalog. */
   private void importBackup(Path directory) {
+    BackupLocation location = takeBackup(directory);
+    cluster.runStatement(0, "DROP TABLE damaged");
+    startImport(location);
+  }
+
+  private BackupLocation takeBackup(Path directory) {
     BackupLocation location = new BackupLocation(directory.toString(), Map.of());
     cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(6, 1));
     cluster.runStatement(0, "CALL muro.pause_allocator()");
@@ -156,6 +308,11 @@ class LossWindowTest {
                 GroupDescriptor.SYSTEM_GROUP, GroupAdmin.ANY_GENERATION, listNodes(0, 1, 2)));
     createTable("damaged", 3, 4, 5);
     cluster.runStatement(0, "INSERT INTO damaged VALUES (1), (2)");
+    takeSnapshot(location);
+    return location;
+  }
+
+  private void takeSnapshot(BackupLocation location) {
     cluster.await(
         cluster.submitTask(
             0,
@@ -163,7 +320,9 @@ class LossWindowTest {
               node.getData().backups().takeSnapshot(location, Set.of());
               return true;
             }));
-    cluster.runStatement(0, "DROP TABLE damaged");
+  }
+
+  private void startImport(BackupLocation location) {
     var _ =
         cluster.submitTask(
             0, node -> node.getData().backups().restoreBackup(location, null, Set.of()));
