@@ -31,8 +31,10 @@ public final class JobFailures {
         ? error
         : new MuroException(
             error.getSqlState(),
+            error.getCode(),
             "a row has caused the error %s, whose message is omitted: %s"
-                .formatted(code, EXPLANATION));
+                .formatted(error.getCode(), EXPLANATION),
+            null);
   }
 
   /** The same, if {@code table} has allowed sites in {@code catalog}. */

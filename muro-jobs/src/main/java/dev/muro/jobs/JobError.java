@@ -1,5 +1,6 @@
 package dev.muro.jobs;
 
+import dev.muro.common.FailureText;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.stream.Stream;
@@ -10,7 +11,8 @@ public record JobError(SqlState sqlState, String message) {
 
   /** Truncates the message of {@code error}, which can quote a whole value. */
   public static JobError of(MuroException error) {
-    int[] codePoints = error.getMessage().codePoints().limit(MAX_MESSAGE_CODE_POINTS).toArray();
+    int[] codePoints =
+        FailureText.formatFailure(error).codePoints().limit(MAX_MESSAGE_CODE_POINTS).toArray();
     return new JobError(error.getSqlState(), new String(codePoints, 0, codePoints.length));
   }
 
@@ -19,10 +21,14 @@ public record JobError(SqlState sqlState, String message) {
    * resource.
    */
   public static boolean isTransient(MuroException error) {
-    return Stream.of("40", "53", "57").anyMatch(error.getSqlState().getCode()::startsWith);
+    return isTransientCode(error.getSqlState().getCode());
+  }
+
+  public static boolean isTransientCode(String code) {
+    return Stream.of("40", "53", "57").anyMatch(code::startsWith);
   }
 
   public MuroException toException() {
-    return new MuroException(sqlState, message);
+    return FailureText.parseFailure(sqlState, message);
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.common.DeadlineTimer;
 import dev.muro.common.Environment;
+import dev.muro.common.FailureText;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -285,7 +286,7 @@ public final class Rpc<Q, R> {
           future.complete(responseCodec.read(reader));
         } else if (future != null) {
           future.completeExceptionally(
-              new MuroException(SqlState.valueOf(reader.readString()), reader.readString()));
+              FailureText.parseFailure(SqlState.valueOf(reader.readString()), reader.readString()));
         }
       }
       default ->
@@ -324,7 +325,7 @@ public final class Rpc<Q, R> {
     if (failure instanceof MuroException coded) {
       return writer
           .writeString(coded.getSqlState().name())
-          .writeString(coded.getMessage())
+          .writeString(FailureText.formatFailure(coded))
           .toBytes();
     }
     LOG.error("A {} request failed", service, failure);

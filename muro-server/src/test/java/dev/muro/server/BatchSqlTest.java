@@ -54,6 +54,19 @@ class BatchSqlTest extends ClusterTestBase {
   }
 
   @Test
+  void keepsTheCodeOfARaisedError() throws Exception {
+    executeSql(
+        "CREATE SEQUENCE attempts",
+        "CREATE FUNCTION refuse(code text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE 'no funds' USING ERRCODE = code; END $$",
+        "CREATE PROCEDURE fail_once(ids int[]) LANGUAGE plpgsql AS $$ BEGIN IF nextval('attempts') = 1 THEN RAISE serialization_failure; END IF; END $$",
+        "CREATE PROCEDURE fail_always(ids int[]) LANGUAGE plpgsql AS $$ BEGIN PERFORM refuse('BK001'); END $$");
+    executeSql(formatCall("retried", "SELECT 1", "CALL fail_once($1)"));
+    assertThat(executeSql("SELECT last_value FROM attempts")).containsExactly("2");
+    assertSqlState("BK001", formatCall("refused", "SELECT 1", "CALL fail_always($1)"));
+    assertSqlState("23514", formatCall("unread", "SELECT refuse('23514')", "CALL fail_once($1)"));
+  }
+
+  @Test
   void resumesAfterAnErrorWithTheRowsOfTheFirstSnapshot() throws Exception {
     createAccounts("charged", 3000);
     executeSql("UPDATE charged SET balance = 0 WHERE id = 2900");

@@ -45,6 +45,20 @@ SELECT bool_and(pg_function_is_visible(oid)), pg_function_is_visible(1) FROM pg_
 DROP FUNCTION public.round(float8, int); DROP FUNCTION public.abs(int)
 SELECT relname, pg_relation_size(oid) >= 0, pg_total_relation_size(oid) >= 0 FROM pg_class WHERE relname IN ('pg_class', 'pg_tables', 'object_oids')
 SELECT has_function_privilege(oid, 'execute'), has_function_privilege('public', oid, 'execute'), has_function_privilege('public', oid, 'execute with grant option') FROM pg_proc WHERE proname = 'now'
+CREATE FUNCTION pay(int) RETURNS int RETURN 1; REVOKE ALL ON FUNCTION pay FROM PUBLIC; CREATE FUNCTION vault.pay(int) RETURNS int RETURN 2; CREATE FUNCTION vault."fee (a,b)"(numeric, OUT x int, text[]) RETURN 3
+SELECT has_function_privilege('public', name, 'execute') FROM unnest(ARRAY['pay(int)', 'public.pay(int4)', 'vault.pay( integer )', 'now()', 'pg_catalog.now( )', 'vault."fee (a,b)"(numeric(10,2), text[])']) name
+SET search_path = vault, public
+SELECT has_function_privilege('public', 'pay(int)', 'execute'), has_function_privilege('public', 'public.pay(int)', 'execute')
+RESET search_path
+SELECT has_function_privilege('pay', 'execute')
+SELECT has_function_privilege('pay(int) x', 'execute')
+SELECT has_function_privilege('pay(text)', 'execute')
+SELECT has_function_privilege('pay(missing)', 'execute')
+SELECT has_function_privilege('vault.now()', 'execute')
+DROP FUNCTION public.pay
+SELECT has_column_privilege('public', 'pg_class', 'relname', 'select'), has_column_privilege('public', 'vault.crates', 'id', 'select'), has_column_privilege('vault.crates', 1::int2, 'select'), has_column_privilege('vault.crates', 99::int2, 'select')
+SELECT has_column_privilege('pg_class', 'missing', 'select')
+SELECT has_sequence_privilege('vault.crates', 'select')
 CREATE INDEX by_all ON vault.crates (id, note, (n + 0.5), (note::varchar), (ARRAY[n]))
 SELECT position, opcname FROM pg_index, generate_series(0, 4) position, pg_opclass c WHERE indexrelid = 'vault.by_all'::regclass AND c.oid = indclass[position]
 DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROCEDURE create_objects

@@ -21,14 +21,12 @@ public final class RaisedException extends MuroException {
           "plpgsql_error",
           "P0000");
 
-  private final String code;
   private final @Nullable String detail;
   private final @Nullable String hint;
 
   public RaisedException(
       String code, String message, @Nullable String detail, @Nullable String hint) {
-    super(SqlState.RAISE_EXCEPTION, message);
-    this.code = code;
+    super(SqlState.RAISE_EXCEPTION, code, message, null);
     this.detail = detail;
     this.hint = hint;
   }
@@ -47,11 +45,6 @@ public final class RaisedException extends MuroException {
                     new MuroException(
                         SqlState.UNDEFINED_OBJECT,
                         "unrecognized exception condition \"" + condition + "\""));
-  }
-
-  /** Returns the SQLSTATE that a client gets for {@code error}. */
-  public static String getCode(MuroException error) {
-    return error instanceof RaisedException raised ? raised.code : error.getSqlState().getCode();
   }
 
   public @Nullable String getDetail() {

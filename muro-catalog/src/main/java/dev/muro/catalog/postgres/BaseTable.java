@@ -55,6 +55,10 @@ public enum BaseTable {
     return this == RELATIONS || this == TYPES || this == ROUTINES || this == GRANTS;
   }
 
+  int getColumnIndex(String name) {
+    return listColumns().stream().map(ColumnDescriptor::name).toList().indexOf(name);
+  }
+
   public List<ColumnDescriptor> listColumns() {
     return Arrays.stream(
             (hasSchemaColumns() ? columns + ", schema_oid oid, schema_name name" : columns)

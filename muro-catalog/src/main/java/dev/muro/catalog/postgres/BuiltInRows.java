@@ -86,10 +86,6 @@ public final class BuiltInRows {
         || (oid >= FIRST_RELATION_OID && oid < FIRST_RELATION_OID + RELATION_NAMES.size());
   }
 
-  static boolean isFunctionOid(long oid) {
-    return oid >= FIRST_FUNCTION_OID && oid < FIRST_FUNCTION_OID + FUNCTIONS.size();
-  }
-
   /** Adds the relations or the functions to the {@code index} of regclass or regproc. */
   void addObjects(BaseTable table, ObjectIndex index) {
     for (SqlArray row : getRows(table)) {

@@ -88,12 +88,15 @@ public final class PostgresCatalog implements CatalogAccess {
                 .entrySet().stream()
                     .map(entry -> SqlArray.of(List.of(entry.getKey(), entry.getValue())))
                     .toList()
-            : Stream.concat(
-                    viewFormatter == null
-                        ? Stream.empty()
-                        : viewFormatter.getBuiltInRows().getRows(table).stream(),
-                    getRows().getRows(table).stream())
-                .toList());
+            : streamRows(table).toList());
+  }
+
+  private Stream<SqlArray> streamRows(BaseTable table) {
+    return Stream.concat(
+        viewFormatter == null
+            ? Stream.empty()
+            : viewFormatter.getBuiltInRows().getRows(table).stream(),
+        getRows().getRows(table).stream());
   }
 
   @Override
@@ -138,6 +141,8 @@ public final class PostgresCatalog implements CatalogAccess {
             newest,
             settings,
             getRows(),
+            this::streamRows,
+            removeHiddenSchemas(path),
             (kind, text) -> findObject(kind, text, path, path))
         .evaluateCall(functionName, arguments);
   }

@@ -1,7 +1,10 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.ObjectHistory;
@@ -9,17 +12,21 @@ import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
+import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +39,8 @@ record PrivilegeInquiry(
     Catalog newest,
     Map<String, String> settings,
     CatalogRows rows,
+    Function<BaseTable, Stream<SqlArray>> rowReader,
+    SearchPath path,
     BiFunction<TypeKind, String, @Nullable NamedOid> finder) {
   private static final String OPTION_SUFFIX = " with (grant|admin) option$";
 
@@ -57,13 +66,18 @@ record PrivilegeInquiry(
     }
     IntPredicate columns = _ -> functionName.equals("has_any_column_privilege");
     if (functionName.equals("has_column_privilege")) {
-      long number =
-          arguments.get(2) instanceof String name
-              ? catalog.computeColumnNumber(object.name(), object.getColumnIndex(catalog, name))
-              : (Long) arguments.get(2);
+      Long number = findColumnNumber(object, arguments.get(1), arguments.get(2)).orElse(null);
+      if (number == null) {
+        return null;
+      }
       columns = index -> catalog.computeColumnNumber(object.name(), index) == number;
     }
-    // The functions of tables and of sequences take any relation.
+    if (functionName.equals("has_sequence_privilege")
+        && object.kind() != SecuredObject.Kind.SEQUENCE) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE, "\"" + object.name() + "\" is not a sequence");
+    }
+    // The functions of tables take any relation.
     SecuredObject.Kind namedKind =
         functionName.equals("has_sequence_privilege")
             ? SecuredObject.Kind.SEQUENCE
@@ -144,17 +158,14 @@ record PrivilegeInquiry(
               SqlState.INVALID_SCHEMA_NAME);
       case "has_function_privilege" ->
           requireNamedObject(
-              catalog.listObjects(RoutineDescriptor.class).stream()
-                  .filter(routine -> isDenotedBy(routine, argument))
-                  .findFirst()
-                  .map(SecuredObject::of)
-                  .or(
-                      () ->
-                          Optional.of(systemObject)
-                              .filter(
-                                  _ ->
-                                      argument instanceof Long oid
-                                          && BuiltInRows.isFunctionOid(oid))),
+              findRoutineOid(argument)
+                  .map(
+                      oid ->
+                          catalog.listObjects(RoutineDescriptor.class).stream()
+                              .filter(routine -> rows.getRoutineOid(routine.getSignature()) == oid)
+                              .findFirst()
+                              .map(SecuredObject::of)
+                              .orElse(systemObject)),
               argument,
               SqlState.UNDEFINED_FUNCTION);
       default ->
@@ -177,23 +188,73 @@ record PrivilegeInquiry(
     return Optional.ofNullable(finder.apply(kind, argument.toString())).map(NamedOid::oid);
   }
 
-  private boolean isDenotedBy(RoutineDescriptor routine, Object argument) {
-    if (argument instanceof Long oid) {
-      return rows.getRoutineOid(routine.getSignature()) == oid;
+  private Optional<Long> findRoutineOid(Object argument) {
+    Stream<SqlArray> routines = rowReader.apply(BaseTable.ROUTINES);
+    if (argument instanceof Long) {
+      return routines.map(PrivilegeInquiry::getOid).filter(argument::equals).findFirst();
     }
-    List<String> parts =
-        Stream.of(argument.toString().split("[(,)]", -1)).filter(part -> !part.isBlank()).toList();
-    return !parts.isEmpty()
-        && NameString.parse(parts.getFirst()).name().equals(routine.name())
-        && parts.stream()
-            .skip(1)
-            .map(type -> findOid(TypeKind.REGTYPE, type.strip()).orElse(0L))
-            .toList()
-            .equals(
-                routine.parameters().stream()
-                    .filter(RoutineDescriptor.Parameter::isInput)
-                    .map(parameter -> (long) rows.getTypeOid(parameter.type()))
-                    .toList());
+    RoutineSignature signature = RoutineSignature.parse(argument.toString());
+    String name = new LongNames(catalog).resolveIdentifier(signature.name().name());
+    List<Long> typeOids =
+        signature.typeNames().stream()
+            .map(type -> findOid(TypeKind.REGTYPE, type).orElse(0L))
+            .toList();
+    int typesIndex = BaseTable.ROUTINES.getColumnIndex("input_types");
+    Map<String, Long> oidsBySchema = new HashMap<>();
+    routines
+        .filter(row -> name.equals(row.get(1)))
+        .filter(
+            row ->
+                row.get(typesIndex) instanceof SqlArray types
+                    && types.getElements().equals(typeOids))
+        .forEach(row -> oidsBySchema.put(String.valueOf(row.get(row.size() - 1)), getOid(row)));
+    String schema = signature.name().schema();
+    return (schema == null
+            ? path.listSearchedSchemas().stream()
+                .filter(each -> !SearchPath.isTemporarySchema(each))
+            : Stream.of(path.resolveAlias(schema)))
+        .filter(oidsBySchema::containsKey)
+        .findFirst()
+        .map(oidsBySchema::get);
+  }
+
+  /** Fails with 42703 for a missing name. A missing number gives no result. */
+  private Optional<Long> findColumnNumber(SecuredObject object, Object relation, Object column) {
+    TableDescriptor table = catalog.findTable(object.name()).orElse(null);
+    ViewDescriptor view = catalog.views().get(object.name());
+    if (object.kind() != SecuredObject.Kind.SYSTEM && (table != null || view != null)) {
+      // A scan of all columns for each call would make information_schema quadratic.
+      IntStream indexes =
+          column instanceof String name
+              ? IntStream.of(object.getColumnIndex(catalog, name))
+              : view != null
+                  ? IntStream.range(0, view.columnNames().size())
+                  : IntStream.range(0, Objects.requireNonNull(table).columns().size())
+                      .filter(index -> !table.columns().get(index).hidden());
+      return indexes
+          .mapToObj(index -> (long) catalog.computeColumnNumber(object.name(), index))
+          .filter(number -> column instanceof String || number.equals(column))
+          .findFirst();
+    }
+    Long relationOid = findOid(TypeKind.REGCLASS, relation).orElse(0L);
+    int valueIndex =
+        BaseTable.COLUMNS.getColumnIndex(column instanceof Long ? "attnum" : "attname");
+    Optional<Long> number =
+        rowReader
+            .apply(BaseTable.COLUMNS)
+            .filter(row -> relationOid.equals(row.get(0)) && column.equals(row.get(valueIndex)))
+            .findFirst()
+            .map(row -> (Long) row.get(1));
+    if (number.isEmpty() && column instanceof String) {
+      throw new MuroException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist".formatted(column, relation));
+    }
+    return number;
+  }
+
+  private static Long getOid(SqlArray row) {
+    return (Long) Objects.requireNonNull(row.get(0));
   }
 
   private static @Nullable SecuredObject requireNamedObject(

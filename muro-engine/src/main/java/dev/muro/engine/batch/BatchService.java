@@ -276,7 +276,7 @@ public final class BatchService implements JobType {
   /** Chunks that the disks cannot hold would be stored again and again. */
   @Override
   public boolean isRetryable(MuroException error) {
-    return JobError.isTransient(error) && error.getSqlState() != SqlState.DISK_FULL;
+    return JobError.isTransientCode(error.getCode()) && error.getSqlState() != SqlState.DISK_FULL;
   }
 
   /** Removes the chunks of {@code batch} below {@code endKey}, unless a restore owns them. */

@@ -150,7 +150,7 @@ final class Interpreter {
       return outcome[0];
     }
     RoutineBody.Handler handler = findHandler(block, error).orElseThrow();
-    frame.setValue(handler.sqlStateSlot(), RaisedException.getCode(error));
+    frame.setValue(handler.sqlStateSlot(), error.getCode());
     frame.setValue(handler.sqlStateSlot() + 1, error.getMessage());
     MuroException outerError = handledError;
     handledError = error;
@@ -172,7 +172,7 @@ final class Interpreter {
     boolean isMissingFeature =
         error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
             && !(error instanceof UnsupportedUnitException);
-    String code = RaisedException.getCode(error);
+    String code = error.getCode();
     return block.handlers().stream()
         .filter(
             handler ->
@@ -497,7 +497,7 @@ final class Interpreter {
   private @Nullable String readDiagnostics(RoutineBody.DiagnosticsItem item) {
     return switch (item) {
       case ROW_COUNT -> Long.toString(lastRowCount);
-      case RETURNED_SQLSTATE -> RaisedException.getCode(getHandledError());
+      case RETURNED_SQLSTATE -> getHandledError().getCode();
       case MESSAGE_TEXT -> getHandledError().getMessage();
       case CONSTRAINT_NAME ->
           switch (getHandledError()) {

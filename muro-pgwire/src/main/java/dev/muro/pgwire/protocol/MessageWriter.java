@@ -166,7 +166,7 @@ public final class MessageWriter {
    * @param context where the error arose, such as the line of COPY's input
    */
   public void writeError(String severity, MuroException error, @Nullable String context) {
-    beginReport('E', severity, RaisedException.getCode(error), error.getMessage());
+    beginReport('E', severity, error.getCode(), error.getMessage());
     if (error instanceof RaisedException raised) {
       putField('D', raised.getDetail());
       putField('H', raised.getHint());
