@@ -30,8 +30,14 @@ public record SchemaFences(List<Fence> fences) {
    */
   private static final int MAX_FENCE_COUNT = 64;
 
-  /** The same limit while a snapshot may still be below the bounds of the oldest fences. */
-  private static final int MAX_PINNED_FENCE_COUNT = 1024;
+  /** The limit on the fences of dropped keys, while a snapshot may still precede the oldest. */
+  private static final int MAX_DROP_FENCE_COUNT = 512;
+
+  /** The same for the fences that spare snapshots. A merge of these can fail a snapshot. */
+  private static final int MAX_SPARING_FENCE_COUNT = 16_384;
+
+  /** In a longer list, the oldest fences that spare snapshots have one span, and about 30 bytes. */
+  private static final int MAX_DETAILED_FENCE_COUNT = 1024;
 
   /** The oldest snapshot can have a catalog that these fences before it have outdated elsewhere. */
   private static final int RETAINED_EXPIRED_COUNT = 32;
@@ -95,6 +101,10 @@ public record SchemaFences(List<Fence> fences) {
 
   /** Returns these fences and {@code added}. No snapshot is below {@code collectionThreshold}. */
   public SchemaFences addFences(List<Fence> added, long collectionThreshold) {
+    return addFences(added, collectionThreshold, MAX_SPARING_FENCE_COUNT);
+  }
+
+  SchemaFences addFences(List<Fence> added, long collectionThreshold, int maxSparingCount) {
     List<Fence> sorted = new ArrayList<>(fences);
     for (Fence fence : added) {
       if (!fence.spans().isEmpty()) {
@@ -106,29 +116,55 @@ public record SchemaFences(List<Fence> fences) {
         }
       }
     }
-    while (sorted.size() > MAX_FENCE_COUNT
-        && sorted.stream()
-            .skip(1 + RETAINED_EXPIRED_COUNT)
-            .anyMatch(
-                fence -> fence.sparesSnapshots() && fence.snapshotBound() <= collectionThreshold)) {
+    int expiredIndex = sorted.size() - 1;
+    while (expiredIndex >= 0
+        && !(sorted.get(expiredIndex).sparesSnapshots()
+            && sorted.get(expiredIndex).snapshotBound() <= collectionThreshold)) {
+      expiredIndex--;
+    }
+    int removedCount =
+        Math.min(sorted.size() - MAX_FENCE_COUNT, expiredIndex - RETAINED_EXPIRED_COUNT);
+    if (removedCount > 0) {
       long bound =
-          Math.min(sorted.removeFirst().snapshotBound(), sorted.getFirst().snapshotBound());
+          sorted.stream()
+              .limit(removedCount + 1)
+              .mapToLong(Fence::snapshotBound)
+              .min()
+              .orElseThrow();
+      sorted.subList(0, removedCount).clear();
       sorted.set(0, new Fence(sorted.getFirst().schemaVersion(), List.of(Span.ALL), bound));
     }
-    while (sorted.size() > MAX_PINNED_FENCE_COUNT) {
-      mergeCheapestPair(sorted, collectionThreshold);
+    int sparingCount = (int) sorted.stream().filter(Fence::sparesSnapshots).count();
+    for (int count = sorted.size() - sparingCount; count > MAX_DROP_FENCE_COUNT; count--) {
+      mergeCheapestPair(sorted, false, collectionThreshold);
+    }
+    for (int count = sparingCount; count > maxSparingCount; count--) {
+      mergeCheapestPair(sorted, true, collectionThreshold);
+    }
+    // Wider spans reject no snapshot that has the catalog of its timestamp.
+    for (int index = 0; index < sorted.size() - MAX_DETAILED_FENCE_COUNT; index++) {
+      if (sorted.get(index).sparesSnapshots() && sorted.get(index).spans().size() > 1) {
+        sorted.set(index, coverSpans(sorted.get(index)));
+      }
     }
     return new SchemaFences(List.copyOf(sorted));
   }
 
+  private static Fence coverSpans(Fence fence) {
+    List<Span> spans = SpanSets.normalize(fence.spans());
+    return new Fence(
+        fence.schemaVersion(),
+        List.of(new Span(spans.getFirst().start(), spans.getLast().end())),
+        fence.snapshotBound());
+  }
+
   /**
-   * Merges two successive fences of the more frequent kind. Those that spare no snapshots guard
-   * dropped keys, and keep their spans. Those that spare some then reject the snapshots between
-   * their bounds, so the closest are chosen.
+   * Merges two successive fences of one kind. Those that spare no snapshots guard dropped keys, and
+   * keep their spans. Those that spare some then reject the snapshots between their bounds, so the
+   * closest are chosen.
    */
-  private static void mergeCheapestPair(List<Fence> sorted, long collectionThreshold) {
-    boolean sparesSnapshots =
-        2 * sorted.stream().filter(Fence::sparesSnapshots).count() > sorted.size();
+  private static void mergeCheapestPair(
+      List<Fence> sorted, boolean sparesSnapshots, long collectionThreshold) {
     List<Integer> indexes =
         IntStream.range(0, sorted.size())
             .filter(index -> sorted.get(index).sparesSnapshots() == sparesSnapshots)
@@ -151,7 +187,7 @@ public record SchemaFences(List<Fence> fences) {
     int newerIndex = indexes.get(bestPosition);
     Fence merged = mergeFences(sorted.get(newerIndex), sorted.get(olderIndex));
     if (merged.spans().size() > MAX_MERGED_SPAN_COUNT) {
-      merged = new Fence(merged.schemaVersion(), List.of(Span.ALL), merged.snapshotBound());
+      merged = coverSpans(merged);
     }
     sorted.set(newerIndex, merged);
     sorted.remove(olderIndex);

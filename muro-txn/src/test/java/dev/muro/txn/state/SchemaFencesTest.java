@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.state.SchemaFences.Fence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SchemaFencesTest {
   private static final int LIVE_KEY = 0;
   private static final int OTHER_LIVE_KEY = 1;
+
+  /** A limit that these tests exceed. */
+  private static final int SPARING_COUNT = 512;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 200})
@@ -29,7 +32,7 @@ class SchemaFencesTest {
           version % 2 == 0
               ? createFence(version, LIVE_KEY, true)
               : createFence(version, 1 + version, false);
-      fences = fences.addFences(List.of(fence), Math.min(10L * version, timestamp));
+      fences = fences.addFences(List.of(fence), Math.min(10L * version, timestamp), SPARING_COUNT);
     }
 
     assertThat(fences.fences()).hasSize(1024);
@@ -47,7 +50,6 @@ class SchemaFencesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "merged-fences-fail-readers", message = "read is rejected")
   void snapshotBetweenCloseFencesOutlastsManyOthers() {
     SchemaFences fences =
         SchemaFences.NONE.addFences(List.of(new Fence(1, List.of(createSpan(LIVE_KEY)), 18)), 1);
@@ -59,6 +61,27 @@ class SchemaFencesTest {
   }
 
   @Test
+  void everySnapshotOutlastsABurstOfChangesOfManyTables() {
+    List<Span> spans = IntStream.range(0, 100).mapToObj(SchemaFencesTest::createSpan).toList();
+    SchemaFences fences = SchemaFences.NONE;
+    for (int version = 1; version <= 3000; version++) {
+      fences =
+          fences.addFences(
+              List.of(
+                  new Fence(version, spans, 10L * version),
+                  createFence(version, 1000 + version, false)),
+              1);
+    }
+
+    for (int version = 1; version < 3000; version += 7) {
+      assertThat(rejectsRead(fences.fences(), LIVE_KEY, version, 10L * version + 9)).isFalse();
+      assertThat(rejectsRead(fences.fences(), LIVE_KEY, version, 10L * version + 10)).isTrue();
+    }
+    assertThat(fences.fences().getFirst().spans()).hasSizeLessThan(spans.size());
+    assertThat(SchemaFences.CODEC.encode(fences).length()).isLessThan(1 << 20);
+  }
+
+  @Test
   void mergedFencesRejectAllThatTheOriginalOnesReject() {
     Random random = new Random(1);
     List<Fence> originals = new ArrayList<>();
@@ -66,7 +89,7 @@ class SchemaFencesTest {
     for (int count = 0; count < 3000; count++) {
       int version = 1 + count / 2 + random.nextInt(5);
       originals.add(createFence(version, random.nextInt(2000), random.nextBoolean()));
-      fences = fences.addFences(List.of(originals.getLast()), Math.min(count, 2000));
+      fences = fences.addFences(List.of(originals.getLast()), Math.min(count, 2000), SPARING_COUNT);
     }
 
     for (Fence original : originals) {
