@@ -23,6 +23,7 @@ import dev.muro.replica.GroupDirectory;
 import dev.muro.schema.SchemaChanger;
 import dev.muro.schema.rewrite.IndexRebuilder;
 import dev.muro.schema.sequence.SequenceAllocator;
+import dev.muro.schema.store.AbandonedFences;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
@@ -146,6 +147,14 @@ public record SqlServices(
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("pin of backups", data.backups()::refreshPin);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
+    refreshTasks.put(
+        "abandoned fences",
+        new AbandonedFences(
+                catalogStore,
+                () ->
+                    CompletableFuture.supplyAsync(
+                        data.locks()::findHighestFenceVersion, environment.loop()))
+            ::commitFencedVersion);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
     refreshTasks.put("sequences", () -> sequences.retainCounters(catalog.getCatalog()));

@@ -26,6 +26,11 @@ public final class LockInspector {
     return server.listLockHolders(includesHeldLocks);
   }
 
+  /** Returns the version of the newest fence in the groups led here, or 0. */
+  public long findHighestFenceVersion() {
+    return server.findHighestFenceVersion();
+  }
+
   /**
    * Passes each running transaction of this gateway with the signal of its {@link
    * dev.muro.txn.api.KvClient#startStatement}.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.txn.api.KvTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,27 @@ class RevocationTest {
 
     assertUnavailable(() -> runAsClerk(QUERY));
     assertThat(cluster.runStatement(3, QUERY).rows()).as("the table is available").hasSize(1);
+  }
+
+  @Test
+  void fencesOfARevocationThatNeverCommitsFailNoRoleInALaterOutage() {
+    SqlNode node = cluster.getFirstNode();
+    long fencedVersion = node.getCatalog().version() + 1;
+    cluster.await(
+        node.submitTask(
+            _ -> {
+              KvTransaction change = node.getData().client().begin(fencedVersion - 1, null);
+              var _ = node.getCatalogStore().lockCatalog(change);
+              node.getData().rewrites().fenceAllGroups(fencedVersion, change);
+              return true;
+            }));
+    cluster.crashNode(node.getId());
+    cluster.startStoppedNodes();
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+    partitionSites();
+
+    assertThat(runAsClerk(QUERY).rows()).hasSize(1);
   }
 
   @Test
