@@ -12,7 +12,6 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. A view of the last release over a scalar function's alias keeps its old column type in `information_schema`. |
 | Membership | A `joining` member that never starts counts in majorities. A group does not check the job's fence for a restore's splits and moves. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |
-| Privileges | A user that is created during an outage of the system group gets 28P01 instead of 57P03 at a cut-off site. A gateway may crash between a revocation's fences and its commit. |
 | Temporary types | A permanent column of a `pg_temp` type seemed to keep a dead session's trigger firing. |
 | Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. In the simulator, `TRUNCATE` got 53100 on nearly full disks. |
 | Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |

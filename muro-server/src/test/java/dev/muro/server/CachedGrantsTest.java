@@ -95,6 +95,12 @@ class CachedGrantsTest {
     for (String sql : List.of(UPDATE, "SET ROLE managers")) {
       assertFailure("57P03", sql, () -> executeSql(clerk, sql));
     }
+    // Another site may have created the user, or given it that password.
+    assertFailure("57P03", "login of an unknown user", () -> logIn(cluster, "newcomer").close());
+    assertFailure("57P03", "login without a password", () -> logIn(cluster, "managers").close());
+    try (Connection operator = cluster.connect(2)) {
+      assertFailure("57P03", "unknown role", () -> executeSql(operator, "SET ROLE newcomer"));
+    }
     Thread.sleep(Duration.between(Instant.now(), expiry));
     assertFailure(
         "57P03", "stale read with expired grants", () -> executeSql(clerk, "SELECT get_fee()"));

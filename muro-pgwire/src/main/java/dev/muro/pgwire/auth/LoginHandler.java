@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,6 +30,12 @@ public record LoginHandler(
     Supplier<CachedRoles> roleSource,
     AuditLog auditLog,
     InstantSource clock) {
+  private static final Set<SqlState> REFUSALS =
+      Set.of(
+          SqlState.INVALID_PASSWORD,
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          SqlState.INSUFFICIENT_PRIVILEGE);
+
   /** Returns the settings that identify {@code user}. Fails with 28P01, 28000, 42501 or 57P03. */
   public Map<String, String> admitUser(
       String user, InetAddress client, MessageReader reader, MessageWriter writer) {
@@ -58,6 +65,24 @@ public record LoginHandler(
   private Map<String, String> identifyUser(
       String user, Consumer<Supplier<Optional<ScramCredential>>> authentication) {
     CachedRoles roles = user.equals(bootstrapUser) ? CachedRoles.BOOTSTRAP_ONLY : roleSource.get();
+    try {
+      return checkRole(user, roles, authentication);
+    } catch (MuroException e) {
+      // All refusals get one code, so that it does not show whether the role exists.
+      if (roles.isCurrent() || !REFUSALS.contains(e.getSqlState())) {
+        throw e;
+      }
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          e.getMessage() + "; cannot reach a majority for the catalog, which may have newer roles",
+          e);
+    }
+  }
+
+  private Map<String, String> checkRole(
+      String user,
+      CachedRoles roles,
+      Consumer<Supplier<Optional<ScramCredential>>> authentication) {
     AccessControl access = roles.access();
     Optional<Role> role =
         access.findRole(user, Map.of(SessionValues.BOOTSTRAP_USER, bootstrapUser));

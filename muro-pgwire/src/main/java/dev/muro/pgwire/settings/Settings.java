@@ -122,8 +122,11 @@ public final class Settings {
         isReset && userId == CurrentRole.BOOTSTRAP_ID
             ? CachedRoles.BOOTSTRAP_ONLY
             : accessSource.get();
-    // The session would keep a revoked role after the outage.
-    if (!roles.isCurrent() && !isReset && userId != CurrentRole.BOOTSTRAP_ID) {
+    // The session would keep a revoked role after the outage, or not find a new one.
+    if (!roles.isCurrent()
+        && !isReset
+        && (userId != CurrentRole.BOOTSTRAP_ID
+            || roles.access().findRole(name, values).isEmpty())) {
       throw new MuroException(
           SqlState.CANNOT_CONNECT_NOW,
           "cannot reach a majority for the catalog, which is needed to set role \"" + name + "\"");
