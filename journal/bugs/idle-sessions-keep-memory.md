@@ -15,7 +15,7 @@
   waiter would stall again.
 - **Other forms:** small named statements were outside the ledger, and now count for the first session that names them. Counting them for every session
   would charge thousands of tellers for the same few trees. The locks of idle transactions filled a leader's memory; it now releases the largest holders.
-- **Still open:** explicit locks, which a leader must not take away, and, by reading, the tasks of a suspended query at other nodes. Both need a request
-  to the gateway to end that session. `LeaderMemoryTest.idleExplicitLocksFailNoOtherTransaction` is an expected failure.
+- **Explicit locks:** a leader must not take them away, so it sends `ReclaimLocks` to the gateway, and holds the new request for up to 1 s. The gateway aborts the transaction only if it has been idle for 4 s in all groups.
+- **Still open:** by reading, the tasks of a suspended query at other nodes.
 - **Cost:** an idle session can be ended, after another has waited 5 s. One unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
 - **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest`, `LeaderMemoryTest` and `IdleSessionMemoryTest`.

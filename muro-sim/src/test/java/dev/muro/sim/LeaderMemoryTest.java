@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.SqlState;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
@@ -54,12 +53,33 @@ class LeaderMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "holds too many locks")
   void idleExplicitLocksFailNoOtherTransaction() {
-    cluster.await(beginTransaction().read(listReads(0, 900), true, ReadMode.EXPLICIT));
+    KvTransaction small = beginTransaction();
+    KvTransaction large = beginTransaction();
+    cluster.await(small.read(listReads(0, 100), true, ReadMode.EXPLICIT));
+    cluster.await(large.read(listReads(100, 900), true, ReadMode.EXPLICIT));
     cluster.runFor(Duration.ofSeconds(5));
 
     cluster.await(lockKeys(beginTransaction(), 1000, 1500));
+
+    assertThat(cluster.awaitSqlState(large.confirmReads()))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(cluster.awaitSqlState(writeAndCommit(large, 100)))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    cluster.await(writeAndCommit(small, 0));
+  }
+
+  @Test
+  void explicitLocksStayWhileTheirTransactionWorksInAnotherGroup() {
+    KvTransaction holder = beginTransaction();
+    cluster.await(holder.read(listReads(0, 900), true, ReadMode.EXPLICIT));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.await(
+        holder.read(List.of(new ReadRequest.Get(encodeLedgerKey(BankFixture.FAR_ACCOUNT, 0)))));
+
+    assertThat(cluster.awaitSqlState(lockKeys(beginTransaction(), 1000, 1500)))
+        .isEqualTo(SqlState.OUT_OF_MEMORY);
+    cluster.await(holder.confirmReads());
   }
 
   private KvTransaction beginTransaction() {

@@ -23,7 +23,8 @@ final class ActivityRegistry {
   /** How long a failure is expected to repeat. */
   private static final long FAILURE_MEMORY_NANOS = 3000 * Timeouts.MILLISECOND;
 
-  private record RunningTransaction(StatementDeadline deadline, DeadlockDetector deadlocks) {}
+  private record RunningTransaction(
+      StatementDeadline deadline, DeadlockDetector deadlocks, Runnable lockReclaimer) {}
 
   private record OpenSnapshot(Snapshot snapshot, long openedNanos) {}
 
@@ -45,9 +46,10 @@ final class ActivityRegistry {
     lastPinNanos = node.getMonotonicNanos();
   }
 
-  TransactionId startTransaction(StatementDeadline deadline, DeadlockDetector deadlocks) {
+  TransactionId startTransaction(
+      StatementDeadline deadline, DeadlockDetector deadlocks, Runnable lockReclaimer) {
     TransactionId id = new TransactionId(node.getSelf(), node.getIncarnation(), ++lastSequence);
-    runningTransactions.put(id, new RunningTransaction(deadline, deadlocks));
+    runningTransactions.put(id, new RunningTransaction(deadline, deadlocks, lockReclaimer));
     return id;
   }
 
@@ -68,6 +70,13 @@ final class ActivityRegistry {
     RunningTransaction running = runningTransactions.get(probe.target());
     if (running != null) {
       running.deadlocks().handleProbe(probe);
+    }
+  }
+
+  void reclaimLocks(TransactionId holder) {
+    RunningTransaction running = runningTransactions.get(holder);
+    if (running != null) {
+      running.lockReclaimer().run();
     }
   }
 

@@ -71,6 +71,11 @@ final class DeadlockDetector {
     return operation != null && !operation.isDone();
   }
 
+  /** Returns whether no operation is running, and none has started within {@code nanos}. */
+  boolean isIdleFor(long nanos) {
+    return !isWaiting() && node.getMonotonicNanos() - operationStartNanos >= nanos;
+  }
+
   /** Returns whether another transaction has lately waited for this one. */
   boolean hasWaiter() {
     return node.getMonotonicNanos() < blocksUntilNanos;

@@ -83,6 +83,11 @@ public final class Gateway implements KvClient {
     context.registry().handleDeadlockProbe(probe);
   }
 
+  /** Confined to the node loop. */
+  public void reclaimLocks(TransactionId holder) {
+    context.registry().reclaimLocks(holder);
+  }
+
   /** Answers a leader's question about silent lock holders. Confined to the node loop. */
   public Response answerProbe(Request.ProbeTransactions probe) {
     return new Response.Running(

@@ -8,6 +8,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
@@ -93,7 +94,7 @@ final class LockOwner {
   /** Returns the current lock holder, and starts one if there is none. */
   Contender getContender() {
     if (id == null) {
-      id = gateway.registry().startTransaction(gateway.deadline(), deadlocks);
+      id = gateway.registry().startTransaction(gateway.deadline(), deadlocks, this::reclaimLocks);
     }
     assignPriority();
     return new Contender(
@@ -121,6 +122,17 @@ final class LockOwner {
       lockedGroups.forEach(
           group -> gateway.caller().notifyLeader(new Request.Release(group, released)));
       lockedGroups.clear();
+    }
+  }
+
+  /** Gives up all locks if the transaction is idle. Its next check of them then fails. */
+  private void reclaimLocks() {
+    if (deadlocks.isIdleFor(Timeouts.IDLE_HOLDER_NANOS)) {
+      if (!explicitLocks.isEmpty()) {
+        var _ =
+            explicitLocks.recordLoss("it was idle while a leader needed the memory of its locks");
+      }
+      releaseLocks();
     }
   }
 

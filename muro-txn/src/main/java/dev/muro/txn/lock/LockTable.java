@@ -146,12 +146,11 @@ public final class LockTable {
     holders.values().forEach(holder -> survey.addHolder(holder, heldLocks));
   }
 
-  /** Returns the holders that may lose their locks, and have had no request since {@code nanos}. */
+  /** Returns the holders without a commit that have had no request since {@code nanos}. */
   public List<LockHolder> listIdleHolders(long nanos) {
     return holders.values().stream()
         .filter(holder -> holder.lastRequestNanos <= nanos && holder.request == null)
-        .filter(
-            holder -> !holder.prepared && !holder.isExplicit() && holder.getStagedSpans().isEmpty())
+        .filter(holder -> !holder.prepared && holder.getStagedSpans().isEmpty())
         .toList();
   }
 

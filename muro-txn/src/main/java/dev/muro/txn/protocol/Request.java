@@ -383,4 +383,7 @@ public sealed interface Request {
    */
   record ProbeDeadlock(GroupId group, TransactionId victim, TransactionId target)
       implements Request {}
+
+  /** A leader lacks memory, and asks the gateway of {@code holder} to end it if it is idle. */
+  record ReclaimLocks(TransactionId holder) implements Request {}
 }

@@ -44,6 +44,9 @@ public final class Timeouts {
    */
   public static final long EXPLICIT_LOCK_NANOS = 400 * MILLISECOND;
 
+  /** A leader that lacks memory may take the locks of a transaction that is idle for this long. */
+  public static final long IDLE_HOLDER_NANOS = 4000 * MILLISECOND;
+
   /** How long old versions and commit outcomes are kept when nothing pins them. */
   public static final long RETENTION_NANOS = 60_000 * MILLISECOND;
 

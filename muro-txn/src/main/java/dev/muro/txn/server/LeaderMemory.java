@@ -14,7 +14,9 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,8 @@ final class LeaderMemory {
 
   private static final long RESEND_DELAY_NANOS = 100 * Timeouts.MILLISECOND;
 
-  private static final long IDLE_NANOS = 4000 * Timeouts.MILLISECOND;
+  /** The time that a gateway has to release the explicit locks of an idle transaction. */
+  private static final long RECLAIM_NANOS = 1000 * Timeouts.MILLISECOND;
 
   private record IdleHolder(LockTable table, LockHolder holder) {}
 
@@ -44,6 +47,9 @@ final class LeaderMemory {
   private long lockCount;
 
   private int pendingRequestCount;
+
+  /** When the gateways of explicit locks were last asked for them. */
+  private final Map<TransactionId, Long> reclaimNanos = new LinkedHashMap<>(0);
 
   LeaderMemory(NodeServices node, Supplier<List<LockTable>> lockTables) {
     this.node = node;
@@ -84,9 +90,13 @@ final class LeaderMemory {
     if (!tryReserveLocks(count)) {
       recountLocks();
       if (!tryReserveLocks(count)) {
-        releaseIdleHolders(requester);
+        boolean awaitsGateway = releaseIdleHolders(requester);
         if (!tryReserveLocks(count)) {
-          reply.accept(new Response.OutOfMemory());
+          if (awaitsGateway) {
+            node.schedule(RESEND_DELAY_NANOS, () -> reply.accept(new Response.Waiting(false)));
+          } else {
+            reply.accept(new Response.OutOfMemory());
+          }
           return null;
         }
       }
@@ -101,12 +111,16 @@ final class LeaderMemory {
 
   /**
    * Releases the largest idle holders other than {@code requester}, until the rest are within a
-   * third of the limit. Their commits validate their reads, as after a wound.
+   * third of the limit. Their commits validate their reads, as after a wound. Only its gateway may
+   * release a holder of explicit locks.
+   *
+   * @return whether a gateway may be about to do that
    */
-  private void releaseIdleHolders(TransactionId requester) {
+  private boolean releaseIdleHolders(TransactionId requester) {
     List<IdleHolder> candidates = new ArrayList<>();
     for (LockTable table : lockTables.get()) {
-      for (LockHolder holder : table.listIdleHolders(node.getMonotonicNanos() - IDLE_NANOS)) {
+      for (LockHolder holder :
+          table.listIdleHolders(node.getMonotonicNanos() - Timeouts.IDLE_HOLDER_NANOS)) {
         if (holder.getGrantedLockCount() > MAX_FREE_LOCK_COUNT
             && !holder.getContender().id().equals(requester)) {
           candidates.add(new IdleHolder(table, holder));
@@ -114,14 +128,27 @@ final class LeaderMemory {
       }
     }
     candidates.sort(Comparator.comparingLong(idle -> idle.holder().getGrantedLockCount()));
+    long nowNanos = node.getMonotonicNanos();
+    reclaimNanos.values().removeIf(nanos -> nowNanos - nanos > Timeouts.IDLE_HOLDER_NANOS);
+    boolean awaitsGateway = false;
     long retainedCount = 0;
     for (IdleHolder idle : candidates) {
       retainedCount += idle.holder().getGrantedLockCount();
-      if (retainedCount * LOCK_HEAP_BYTES > ledger.getTaskShareBytes()) {
+      if (retainedCount * LOCK_HEAP_BYTES <= ledger.getTaskShareBytes()) {
+        continue;
+      }
+      if (idle.holder().isExplicit()) {
+        TransactionId id = idle.holder().getContender().id();
+        if (nowNanos - reclaimNanos.computeIfAbsent(id, _ -> nowNanos) < RECLAIM_NANOS) {
+          node.sendNotification(id.gateway(), new Request.ReclaimLocks(id));
+          awaitsGateway = true;
+        }
+      } else {
         idle.table().releaseHolder(idle.holder());
       }
     }
     recountLocks();
+    return awaitsGateway;
   }
 
   /** One request always proceeds: its own transaction may hold the memory that is missing. */
