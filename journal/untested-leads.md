@@ -9,7 +9,7 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
 | Schema changes | Two clients that keep changing schemas could starve a third that changes it in a routine; plain statements took 0.4 to 2.6 s on three sites. Slice changes have not run beside writers and crashes. |
 | Upgrade | The checksums of a `SliceChange` differ between the builds, so a leader change between its passes may give a false XX001. A rolling upgrade twice cancelled a rewrite whose session's node stopped. |
-| Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. A view of the last release over a scalar function's alias keeps its old column type in `information_schema`. |
+| Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. |
 | Membership | A `joining` member that never starts counts in majorities. A group does not check the job's fence for a restore's splits and moves. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |
 | Temporary types | A permanent column of a `pg_temp` type seemed to keep a dead session's trigger firing. |

@@ -13,12 +13,12 @@
 - **Test:** `RandomScalarTest` (`REGEX`; 40,000 expressions agreed) and `LivePostgresTest`, with `live-edge-cases.sql`.
 - **Cost:** A function that returns text reads each match again, and once more per group. Syntax that only the JDK has,
   such as `a++`, gets 2201B.
-- **Not copied:** In 6 of 30,000 further expressions, such as `'ab' ~ '($)?(a{0})\1'`, PostgreSQL misses an empty match at the end
-  of the text, which Muro finds. PostgreSQL contradicts itself there: it finds the match without the `?`, although that only narrows the pattern.
-  Muro gives the result that PostgreSQL's manual specifies for them.
-  Likewise, it can match `A` but not `A|\2`. `RandomScalarTest` shows two such cases among the 20,000 expressions of seed 7701.
+- **Empty matches at the end:** PostgreSQL misses the empty match of `'ab' ~ '($)?(a{0})\1'`, against its manual. With back references it tries the starts in ranges,
+  each up to the earliest end of a possible match, and begins no further range at the end of the text. `RegexMatcher.skipsTextEnd` computes those ranges, only when the first match is at the end.
 - **Missed matches:** Seed 8802 showed that the JDK rules out valid starts. An empty iteration ends its loop, as in `((?=a)a*){2}b`, and its
   backtracking does not restore the inner group of `((.){2}.)*(.b)\2`. Such patterns now use the slower `PositionSearch`
   (`teller-repeated-patterns.sql`). The JDK still evaluates the inside of a lookaround.
 - **A lost preference:** Seed 32 showed that PostgreSQL ignores the `?` of `(b){1,1}?` at the end of a branch, so `((b){1,1}?)c*` is greedy. The parser
-  now does too. The other differences in the 100,000 expressions of seeds 31 to 34 are missed empty matches with back references.
+  now does too.
+- **A search aimed at back references:** 387 of 150,000 random patterns with many references and empty matches differed at first. Beside the ranges above, it showed two missed matches: the limit on empty iterations
+  counted UTF-16 units instead of characters, and the JDK restores no group inside a repeated one, as in `(?:(.))*a\1`. `teller-repeated-patterns.sql` has all three.

@@ -1,10 +1,11 @@
-# An upgrade changed the meaning of `VALUES (t.*)` (partly fixed)
+# An upgrade changed the meaning of `VALUES (t.*)`
 
 - **Found by:** the tester of the [first fix](upgrade-changes-stored-rows.md).
-- **Symptom:** After an upgrade from protocol version 8, views with `VALUES ("T".*)`, `VALUES (t.*, 7)` or `to_jsonb(column1)` returned other rows, and those with `(column1).b` failed.
-- **Cause:** A regular expression matched one form of the star, and the view's column types cannot always tell which release wrote it.
-- **Fix:** The parser finds the stars. A new view stores `(t.*).*`, so a stored `t.*` means the whole row, and is bound and dumped as `COALESCE(t.*)`. No format changes.
-  Early builds of version 9 stored an expanded star as `t.*`. It stays expanded if only that gives the view's column types.
-- **Cost:** `pg_get_viewdef` shows those spellings. An earlier view with such a star is bound two or three times per use.
-- **Still open:** A routine's body has no such mark, so its star is expanded after the upgrade. The previous release cannot read a view with such a star that was created before `--finalize`. No time for either.
-- **Test:** `EarlierDefinitionTest.storedViewSpellsOutWholeRows`, and `TellerSqlTest` with `teller-derived-types.sql`. `EarlierDefinitionTest.storedBodyKeepsTheWholeRowOfItsValues` shows the routines.
+- **Symptom:** After an upgrade from protocol version 8, views and routines with `VALUES (t.*)` or `VALUES ((r).*)` returned other rows, or failed. The previous release could not read a new view with such a star.
+- **Cause:** That version read the star as the whole row, except in an `INSERT`, and no stored text told which release had written it. A second fix marked new views in their text, but missed `(r).*` and all routines.
+- **Fix:** A new view or routine with such a star has the field `expandsValuesStars`. In the others, `ValuesStars` spells the star as `COALESCE(t.*)`, which both releases and PostgreSQL read as the whole row.
+  Routines change when the catalog is decoded. Early builds of version 9 stored no mark: their routines are known by a stored OID, and their views by the column types.
+  Checked on a real upgrade from 0c2ac4b6 and the way back, with SQL, `RETURN`, PL/pgSQL and trigger bodies.
+- **Cost:** Until `--finalize`, a new definition with such a star gets 55000, since the two releases would give it different rows. Each decoding parses the bodies that have both `values` and `*`.
+  The text of a dynamic `EXECUTE` is no stored definition, and changes like a client's statement.
+- **Test:** `EarlierDefinitionTest`, `UnfinalizedUpgradeTest`, and `TellerSqlTest` with `teller-derived-types.sql`.

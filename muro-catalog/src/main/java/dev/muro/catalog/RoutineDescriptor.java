@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *     LongNames}
  * @param boundBody for a RETURN body, the names that {@code body} was bound to at its creation, as
  *     a view that is named by the signature. {@link Views} maintains it
+ * @param expandsValuesStars as {@link ViewDescriptor#expandsValuesStars}
  */
 public record RoutineDescriptor(
     String name,
@@ -46,7 +47,8 @@ public record RoutineDescriptor(
     @AddedField @Nullable String searchPath,
     @AddedField boolean isSecurityDefiner,
     @AddedField boolean truncatesByBytes,
-    @AddedField @Nullable ViewDescriptor boundBody)
+    @AddedField @Nullable ViewDescriptor boundBody,
+    @AddedField boolean expandsValuesStars)
     implements SchemaObject {
   /** The result of a routine that returns nothing. */
   public static final List<Column> VOID_RESULT = List.of(new Column("", SqlType.of(TypeKind.VOID)));
@@ -88,7 +90,8 @@ public record RoutineDescriptor(
         null,
         false,
         true,
-        null);
+        null,
+        false);
   }
 
   /**
@@ -161,6 +164,17 @@ public record RoutineDescriptor(
 
   /** Returns this routine with the text and the names of {@code definition}. */
   public RoutineDescriptor withBoundBody(ViewDescriptor definition) {
+    return withBody(definition.sql(), definition, expandsValuesStars);
+  }
+
+  /** Returns this routine with {@code newBody}, which names the same objects. */
+  public RoutineDescriptor withBody(String newBody, boolean expandsStars) {
+    return withBody(
+        newBody, boundBody == null ? null : boundBody.withText(newBody, false), expandsStars);
+  }
+
+  private RoutineDescriptor withBody(
+      String newBody, @Nullable ViewDescriptor definition, boolean expandsStars) {
     return new RoutineDescriptor(
         name,
         isProcedure,
@@ -170,12 +184,13 @@ public record RoutineDescriptor(
         returnsSet,
         volatility,
         strict,
-        definition.sql(),
+        newBody,
         resultTableName,
         searchPath,
         isSecurityDefiner,
         truncatesByBytes,
-        definition);
+        definition,
+        expandsStars);
   }
 
   /** Returns whether a node of a parameter's default meets {@code condition}. */
@@ -241,7 +256,8 @@ public record RoutineDescriptor(
         searchPath,
         isSecurityDefiner,
         truncatesByBytes,
-        boundBody);
+        boundBody,
+        expandsValuesStars);
   }
 
   RoutineDescriptor withResultTable(TableDescriptor table) {
@@ -259,7 +275,8 @@ public record RoutineDescriptor(
         searchPath,
         isSecurityDefiner,
         truncatesByBytes,
-        boundBody);
+        boundBody,
+        expandsValuesStars);
   }
 
   /** Returns whether {@code queryTypes} stand for the fields of its one composite output. */

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -20,6 +21,13 @@ public final class StoredLiterals {
   private static final Instant LATER_TIME = Instant.EPOCH.plus(Duration.ofHours(25));
   private static final EvaluationContext LATER_CONTEXT =
       new EvaluationContext(new Object[0], LATER_TIME, LATER_TIME, ZoneOffset.UTC, Map.of());
+
+  private static final List<EvaluationContext> OTHER_SESSIONS =
+      List.of(
+          new EvaluationContext(
+              new Object[0], LATER_TIME, LATER_TIME, ZoneOffset.ofHours(1), Map.of()),
+          LATER_CONTEXT.withOnlyDateStyle("ISO, DMY"),
+          LATER_CONTEXT.withOnlyDateStyle("ISO, YMD"));
 
   private StoredLiterals() {}
 
@@ -42,6 +50,15 @@ public final class StoredLiterals {
     }
     Expression value = Expressions.foldConstants(cast, EvaluationContext.EMPTY);
     return value.equals(Expressions.foldConstants(cast, LATER_CONTEXT)) ? value : node;
+  }
+
+  /**
+   * Returns whether the time zone or DateStyle changes the value of the literal in {@code cast}.
+   */
+  public static boolean dependsOnSession(Expression.Cast cast) {
+    Expression value = Expressions.foldConstants(cast, LATER_CONTEXT);
+    return OTHER_SESSIONS.stream()
+        .anyMatch(session -> !value.equals(Expressions.foldConstants(cast, session)));
   }
 
   private static TableDescriptor resolveTable(TableDescriptor table) {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *     LongNames}
  * @param searchPath the path that resolves the names in {@code sql}; null if a release up to 0.4.0
  *     has stored it, for which relations and types in {@code public} precede the built-in ones
+ * @param expandsValuesStars whether {@code sql} has a star in a VALUES list that stands for the
+ *     fields of a row. Up to protocol version 8, it was the whole row
  */
 public record ViewDescriptor(
     String name,
@@ -26,7 +28,8 @@ public record ViewDescriptor(
     List<String> dependencies,
     @AddedField List<AlteredTable> alteredTables,
     @AddedField boolean truncatesByBytes,
-    @AddedField @Nullable String searchPath) {
+    @AddedField @Nullable String searchPath,
+    @AddedField boolean expandsValuesStars) {
   public ViewDescriptor(
       String name,
       String sql,
@@ -34,7 +37,16 @@ public record ViewDescriptor(
       List<SqlType> columnTypes,
       List<String> dependencies,
       SearchPath searchPath) {
-    this(name, sql, columnNames, columnTypes, dependencies, List.of(), true, searchPath.toString());
+    this(
+        name,
+        sql,
+        columnNames,
+        columnTypes,
+        dependencies,
+        List.of(),
+        true,
+        searchPath.toString(),
+        false);
   }
 
   /**
@@ -74,7 +86,22 @@ public record ViewDescriptor(
         Stream.concat(dependencies.stream(), names.stream()).distinct().toList(),
         alteredTables,
         truncatesByBytes,
-        searchPath);
+        searchPath,
+        expandsValuesStars);
+  }
+
+  /** Returns this view with {@code newSql}, which names the same objects. */
+  public ViewDescriptor withText(String newSql, boolean expandsStars) {
+    return new ViewDescriptor(
+        name,
+        newSql,
+        columnNames,
+        columnTypes,
+        dependencies,
+        alteredTables,
+        truncatesByBytes,
+        searchPath,
+        expandsStars);
   }
 
   AlteredTable describeTable(TableDescriptor table) {

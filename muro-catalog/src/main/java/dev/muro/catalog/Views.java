@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -145,7 +146,8 @@ public final class Views {
             .toList(),
         List.copyOf(alteredTables),
         view.truncatesByBytes(),
-        view.searchPath());
+        view.searchPath(),
+        view.expandsValuesStars());
   }
 
   /** Returns the keys of all tables that {@code view} reads, through other views too. */
@@ -157,6 +159,12 @@ public final class Views {
   }
 
   static Catalog mapColumnTypes(Catalog catalog, UnaryOperator<SqlType> mapper) {
+    return replaceColumnTypes(catalog, view -> view.columnTypes().stream().map(mapper).toList());
+  }
+
+  /** Gives each view the column types that {@code typeSource} returns for it. */
+  public static Catalog replaceColumnTypes(
+      Catalog catalog, Function<ViewDescriptor, List<SqlType>> typeSource) {
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     views.replaceAll(
         (name, view) ->
@@ -164,11 +172,12 @@ public final class Views {
                 name,
                 view.sql(),
                 view.columnNames(),
-                view.columnTypes().stream().map(mapper).toList(),
+                typeSource.apply(view),
                 view.dependencies(),
                 view.alteredTables(),
                 view.truncatesByBytes(),
-                view.searchPath()));
+                view.searchPath(),
+                view.expandsValuesStars()));
     return replaceViews(catalog, views);
   }
 

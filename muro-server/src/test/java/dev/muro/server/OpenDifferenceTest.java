@@ -112,12 +112,6 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "regex-match-choice", message = ANSWER + "\\[t]")
-  void emptyMatchWithABackReferenceIsMissed() {
-    first.assertSameAnswer("SELECT 'ab' ~ '($)?(a{0})\\1'");
-  }
-
-  @Test
   @ExpectedFailure(bug = "stable-function-cannot-call-writer", message = ANSWER + "error 0A000")
   void stableFunctionCallsAWritingOne() {
     first.runSetup(

@@ -92,9 +92,12 @@ class UnfinalizedUpgradeTest {
           connection,
           "CREATE TABLE payments (due date DEFAULT now() + interval '1' day, term interval)",
           "CREATE VIEW days AS SELECT '1'::interval day, 'term::interval day' AS label",
+          "CREATE PROCEDURE copy_payment(p payments) LANGUAGE sql AS 'INSERT INTO payments VALUES ((p).*)'",
           "CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'");
       for (String use :
           List.of(
+              "CREATE VIEW fields AS SELECT v.* FROM payments p, LATERAL (VALUES (p.*)) v",
+              "CREATE FUNCTION get_due(p payments) RETURNS date RETURN (SELECT column1 FROM (VALUES ((p).*)) v)",
               "CREATE VIEW terms AS SELECT 1 FROM payments WHERE term::interval day > '0'",
               "CREATE TRIGGER mark BEFORE INSERT ON payments FOR EACH ROW WHEN (NEW.term::interval day > '0') EXECUTE FUNCTION mark()")) {
         assertThatExceptionOfType(SQLException.class)

@@ -14,11 +14,12 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.ddl.ReturnBodyBinder;
+import dev.muro.sql.binder.ddl.ValuesStars;
+import dev.muro.sql.binder.ddl.ViewBinder;
 import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowType;
@@ -115,6 +116,8 @@ class EarlierDefinitionTest {
         "to_jsonb(column1) | (\"t\" . *, 7) | (COALESCE(\"t\" . *), 7)",
         "to_jsonb((column1).b) | (t.*), (t.*) | (COALESCE(t.*)), (COALESCE(t.*))",
         "to_jsonb(column1) | ((t.*).*) | ((t.*).*)",
+        "to_jsonb(column1) | ((t).*) | (COALESCE((t)))",
+        "to_jsonb((column1).b) | ((t.*).*) | (COALESCE((t.*)))",
         "to_jsonb(column2) | (t.*) | (t.*)"
       })
   void storedViewSpellsOutWholeRows(String output, String storedRows, String expectedRows) {
@@ -134,15 +137,15 @@ class EarlierDefinitionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "upgrade-changes-star-in-values", message = "stored body")
   void storedBodyKeepsTheWholeRowOfItsValues() {
     RoutineDescriptor function =
         createFunction(
             "format_pair",
             "SELECT (SELECT column1::text FROM (SELECT 1 a, 2 b) t, LATERAL (VALUES (t.*)) v)");
     Catalog catalog =
-        ReturnBodyBinder.bindStoredBodies(
-            SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function)));
+        ValuesStars.migrateRoutines(
+            ReturnBodyBinder.bindStoredBodies(
+                SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function))));
     ViewDescriptor body = catalog.findRoutine(function.getSignature()).orElseThrow().boundBody();
 
     assertThat(ViewDefinition.formatQuery(catalog, List.of(), body, SearchPath.DEFAULT))
@@ -150,18 +153,66 @@ class EarlierDefinitionTest {
         .contains("COALESCE(t.*)");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT 1; VALUES (t.*, 1), ((r).*, 2) | SELECT 1; VALUES (COALESCE(t.*), 1), (COALESCE((r)), 2)",
+        "INSERT INTO u VALUES (t.*), ((r).*) | INSERT INTO u VALUES (t.*), ((r).*)",
+        "INSERT INTO u VALUES (t.*) LIMIT 1 | INSERT INTO u VALUES (COALESCE(t.*)) LIMIT 1",
+        "VALUES (((VALUES (t.*))).*) | VALUES (COALESCE(((VALUES (COALESCE(t.*))))))",
+        "VALUES (t.*) ) | VALUES (t.*) )"
+      })
+  void stringBodySpellsOutWholeRowsUnlessItIsMarked(String storedBody, String expectedBody) {
+    RoutineDescriptor function = createFunction("format_pair", storedBody);
+    assertThat(migrateBody(function)).isEqualTo(expectedBody);
+    assertThat(migrateBody(function.withBody(expectedBody, false))).isEqualTo(expectedBody);
+    assertThat(migrateBody(function.withBody(storedBody, true))).isEqualTo(storedBody);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"g, INT4", "ARRAY[g], INT4_ARRAY", "ROW(g), COMPOSITE"})
+  void storedViewOverAScalarFunctionHasTheTypeOfItsRows(String output, TypeKind expectedKind) {
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "numbers",
+            "SELECT " + output + " AS g FROM generate_series(1, 2) g(i)",
+            List.of("g"),
+            List.of(new RowType("", List.of()).toSqlType()),
+            List.of(),
+            SearchPath.DEFAULT);
+    Catalog catalog = ViewBinder.correctRowColumns(Views.createView(Catalog.EMPTY, view, false));
+    assertThat(catalog.views().get("numbers").columnTypes())
+        .extracting(SqlType::kind)
+        .containsExactly(expectedKind);
+  }
+
+  private static String migrateBody(RoutineDescriptor function) {
+    return ValuesStars.migrateRoutines(
+            SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function)))
+        .findRoutine(function.getSignature())
+        .orElseThrow()
+        .body();
+  }
+
   /** An unbound body reads the literal in the zone of its caller, as PostgreSQL does. */
-  @Test
-  @ExpectedFailure(bug = "upgrade-binds-string-body", message = "bound body.*expected: null")
-  void stringBodyWithATimeLiteralStaysUnbound() {
-    RoutineDescriptor function =
-        createFunction("get_start", "SELECT (timestamptz '2027-01-01')::text");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "timestamptz '2027-01-01' | false",
+        "now() > '2027-01-01 09:00' | false",
+        "date '01/02/2027' | false",
+        "timestamptz '2027-01-01 00:00+02' | true",
+        "date '2027-01-02' | true"
+      })
+  void bodyIsBoundUnlessALiteralDependsOnTheSession(String value, boolean isBound) {
+    RoutineDescriptor function = createFunction("get_start", "SELECT (" + value + ")::text");
     Catalog catalog =
         ReturnBodyBinder.bindStoredBodies(
             SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function)));
-    assertThat(catalog.findRoutine(function.getSignature()).orElseThrow().boundBody())
-        .as("bound body")
-        .isNull();
+    assertThat(catalog.findRoutine(function.getSignature()).orElseThrow().boundBody() != null)
+        .isEqualTo(isBound);
   }
 
   private static RoutineDescriptor createFunction(String name, String body) {
@@ -179,6 +230,7 @@ class EarlierDefinitionTest {
         null,
         false,
         true,
-        null);
+        null,
+        false);
   }
 }

@@ -21,6 +21,7 @@ import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.sql.binder.ddl.ValuesStars;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -251,6 +252,9 @@ public final class CatalogStore {
     }
     if (!topology.isVersionActive(9) && IntervalRestrictions.areStoredIn(changed.catalog())) {
       topology.requireActiveVersion(9, "an interval type with a field restriction");
+    }
+    if (ValuesStars.hasMarkedDefinition(changed.catalog())) {
+      topology.requireActiveVersion(9, "a star in a VALUES list of a view or routine");
     }
     if (ForeignKeySuspension.isUsedIn(changed.catalog())) {
       topology.requireActiveVersion(9, "DISABLE TRIGGER ALL on a table of a foreign key");

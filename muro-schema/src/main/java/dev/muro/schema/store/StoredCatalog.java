@@ -19,6 +19,8 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.sql.binder.ddl.ReturnBodyBinder;
+import dev.muro.sql.binder.ddl.ValuesStars;
+import dev.muro.sql.binder.ddl.ViewBinder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -82,7 +84,8 @@ public record StoredCatalog(
           ReturnBodyBinder.bindStoredBodies(
               InvalidIndexes.invalidateIndexesOfChangedFunctions(catalog));
     }
-    return stored.withCatalog(LostParents.addPlaceholders(StoredRows.adaptConditions(catalog)));
+    catalog = LostParents.addPlaceholders(StoredRows.adaptConditions(catalog));
+    return stored.withCatalog(ViewBinder.correctRowColumns(ValuesStars.migrateRoutines(catalog)));
   }
 
   Bytes encode() {

@@ -132,6 +132,9 @@ public final class BindContext {
 
   private Expression resolveTimeLiteral(Expression.Cast cast) {
     if (view != null) {
+      if (variables != null) {
+        variables.recordStoredLiteral(cast);
+      }
       return StoredLiterals.resolveLiteral(cast);
     }
     if (variables != null) {

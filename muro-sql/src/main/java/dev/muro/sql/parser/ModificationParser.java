@@ -48,7 +48,7 @@ final class ModificationParser {
     Query source =
         columns.isEmpty() && tokens.accept("default", "values")
             ? null
-            : queries.parseQuery(queries.parseWith());
+            : tokens.recordInsertSource(queries.parseQuery(queries.parseWith()));
     Statement.OnConflict onConflict = tokens.accept("on", "conflict") ? parseOnConflict() : null;
     return new Statement.Insert(
         with, table, columns, overridesSystemValue, source, onConflict, parseReturning());

@@ -85,6 +85,15 @@ public final class RoutineParser {
     return new RoutineParser(routine, catalog).parseRoutine();
   }
 
+  /** Parses as {@link #parseBody} does, and returns the offsets of the body's nodes. */
+  public static SourceRanges parseRanges(RoutineDescriptor routine, Catalog catalog) {
+    SourceRanges ranges = new SourceRanges();
+    RoutineParser parser = new RoutineParser(routine, catalog);
+    parser.tokens.setRanges(ranges);
+    parser.parseRoutine();
+    return ranges;
+  }
+
   /** Returns the keywords and identifiers in the body of {@code routine}. */
   public static Set<String> collectWords(RoutineDescriptor routine, Catalog catalog) {
     List<Token> tokens =

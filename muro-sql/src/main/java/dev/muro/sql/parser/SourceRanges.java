@@ -1,12 +1,12 @@
 package dev.muro.sql.parser;
 
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.TypeName;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +27,32 @@ public final class SourceRanges {
   private final NavigableMap<Integer, Object> namedNodes = new TreeMap<>();
   private final IdentityHashMap<Object, Integer> nameOffsets = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Range> ranges = new IdentityHashMap<>();
-  private final List<Selection> valuesStars = new ArrayList<>();
+  private final NavigableMap<Integer, Expr> valuesStars = new TreeMap<>();
 
-  /** Returns each {@code table.*} that is an entry of a VALUES row, in the order of the text. */
-  public List<Selection> listValuesStars() {
-    return valuesStars.stream()
-        .distinct()
-        .sorted(Comparator.comparingInt(Selection::start))
-        .toList();
+  /**
+   * Returns each {@code table.*} and {@code (row).*} that is an entry of a VALUES list, except that
+   * of an INSERT.
+   */
+  public List<Expr> listValuesStars() {
+    return List.copyOf(valuesStars.values());
   }
 
   void recordValuesEntry(Expr entry) {
     Selection selection = selections.get(entry);
-    if (entry instanceof Expr.WholeRow && selection != null) {
-      valuesStars.add(selection);
+    if (selection != null
+        && (entry instanceof Expr.WholeRow
+            || (entry instanceof Expr.Field field && field.name().equals("*")))) {
+      valuesStars.put(selection.end(), entry);
+    }
+  }
+
+  void recordInsertSource(Query source) {
+    if (source.body() instanceof Query.Values values && source.equals(Query.of(values))) {
+      values.rows().stream()
+          .flatMap(List::stream)
+          .map(selections::get)
+          .filter(Objects::nonNull)
+          .forEach(selection -> valuesStars.remove(selection.end()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.parser.Token.Kind;
 import dev.muro.types.SearchPath;
 import java.util.ArrayList;
@@ -39,8 +40,11 @@ final class TokenStream {
 
   /** Returns a stream of {@code selected}, which are tokens of this one. */
   TokenStream createSubstream(List<Token> selected) {
-    return new TokenStream(
-        sql, Stream.concat(selected.stream(), Stream.of(tokens.getLast())).toList());
+    TokenStream substream =
+        new TokenStream(
+            sql, Stream.concat(selected.stream(), Stream.of(tokens.getLast())).toList());
+    substream.ranges = ranges;
+    return substream;
   }
 
   /** Consumes the name of one of {@code constants} if it is next. */
@@ -80,6 +84,13 @@ final class TokenStream {
       ranges.recordRange(node, start, getEndOffset());
     }
     return node;
+  }
+
+  Query recordInsertSource(Query source) {
+    if (ranges != null) {
+      ranges.recordInsertSource(source);
+    }
+    return source;
   }
 
   Expr recordValuesEntry(Expr entry) {

@@ -68,6 +68,14 @@ class NameResolverTest {
   private static ViewDescriptor createReleasedView(
       String name, String sql, List<String> dependencies) {
     return new ViewDescriptor(
-        name, sql, List.of("own"), List.of(SqlType.INT4), dependencies, List.of(), true, null);
+        name,
+        sql,
+        List.of("own"),
+        List.of(SqlType.INT4),
+        dependencies,
+        List.of(),
+        true,
+        null,
+        false);
   }
 }

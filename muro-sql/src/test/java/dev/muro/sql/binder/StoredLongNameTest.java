@@ -27,7 +27,8 @@ class StoredLongNameTest {
             List.of(),
             List.of(),
             false,
-            null);
+            null,
+            false);
     Catalog catalog = new Catalog(1, 256, Map.of(), Map.of("v", view), List.of());
 
     assertThat(

@@ -155,7 +155,7 @@ final class GroupAssigner {
           boundary ->
               untriedLengths.get(end - boundary)
                   // An iteration is empty only if the minimum cannot be reached otherwise.
-                  && (boundary > position || missingCount >= end - position)
+                  && (boundary > position || hasAtMostCharacters(position, end, missingCount))
                   && (boundary < end || missingCount <= 0);
       int boundary = assignIteration(repetition.body(), position, end, isAllowed);
       if (boundary < 0) {
@@ -166,6 +166,10 @@ final class GroupAssigner {
       }
     }
     return count >= 0;
+  }
+
+  private boolean hasAtMostCharacters(int start, int end, int maxCount) {
+    return end - start <= 2L * maxCount && Character.codePointCount(text, start, end) <= maxCount;
   }
 
   private BitSet findRestLengths(RegexNode rest, int start, int end) {

@@ -17,7 +17,7 @@ public final class Regex {
 
   /**
    * If so, {@code jdkPattern} can miss a match, since an empty iteration ends its loop and captures
-   * nothing, and its backtracking does not restore the groups of nested repetitions.
+   * nothing, and its backtracking does not restore the groups inside a repeated group.
    */
   final boolean needsPositionSearch;
 

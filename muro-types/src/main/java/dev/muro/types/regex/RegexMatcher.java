@@ -1,5 +1,6 @@
 package dev.muro.types.regex;
 
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.EvaluationContext;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
@@ -91,12 +92,53 @@ public final class RegexMatcher {
 
   /** Returns the start of the first match from {@code searchStart} on, or -1. */
   private int findStart() {
+    int firstStart = searchStart;
     int start = findPossibleStart();
     while (start >= 0 && regex.root.traits().hasBackReferences() && !matchBackReferences(start)) {
       searchStart = start + 1;
       start = searchStart > text.length() ? -1 : findPossibleStart();
     }
-    return start;
+    return start == text.length()
+            && regex.root.traits().hasBackReferences()
+            && skipsTextEnd(firstStart)
+        ? -1
+        : start;
+  }
+
+  /**
+   * With back references, PostgreSQL tries the starts in ranges. Each range ends with the earliest
+   * end of a possible match, and no further range begins at the end of the text. Returns whether a
+   * search from {@code start} therefore misses an empty match there.
+   */
+  private boolean skipsTextEnd(int start) {
+    int rangeStart = start;
+    while (true) {
+      int rangeEnd = findEarliestEnd(rangeStart);
+      if (rangeEnd == text.length()) {
+        return false;
+      }
+      rangeStart = Character.offsetByCodePoints(text, rangeEnd, 1);
+      if (rangeStart == text.length()) {
+        return true;
+      }
+    }
+  }
+
+  /** Returns the earliest end of a possible match from {@code start} on, or the end of the text. */
+  private int findEarliestEnd(int start) {
+    for (long windowLength = 1; ; windowLength *= 2) {
+      int limit = (int) Math.min(text.length(), start + windowLength);
+      HeapGuard.PROCESS.checkRoomFor((long) (limit - start) * Integer.BYTES);
+      int[] starts =
+          IntStream.rangeClosed(0, limit - start)
+              .filter(distance -> isCharacterBoundary(start + distance))
+              .toArray();
+      int[] ends = new PositionSearch(text, start, limit).advance(regex.root, starts);
+      // An end beyond the limit only completes a surrogate pair, so it is still the earliest.
+      if (ends.length > 0 || limit == text.length()) {
+        return ends.length > 0 ? start + ends[0] : limit;
+      }
+    }
   }
 
   private int findPossibleStart() {

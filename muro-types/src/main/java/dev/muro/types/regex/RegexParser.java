@@ -156,8 +156,9 @@ final class RegexParser {
     if (item instanceof Repetition repetition) {
       needsPositionSearch |= repetition.minCount() > 1 && mayMatchEmptyText(repetition);
       if (repetition.maxCount() > 1) {
-        repeatedGroups.get(firstGroup, groupCount + 1).stream()
-            .forEach(offset -> nestedRepeatedGroups.set(firstGroup + offset));
+        int firstNestedGroup =
+            repetition.body() instanceof RegexNode.Group ? firstGroup + 1 : firstGroup;
+        nestedRepeatedGroups.set(firstNestedGroup, groupCount + 1);
       }
       repeatedGroups.set(firstGroup, groupCount + 1);
     }

@@ -186,7 +186,8 @@ public record ObjectBinder(BindContext context) {
             resolveSearchPath(specification),
             specification.isSecurityDefiner(),
             true,
-            null);
+            null,
+            false);
     if (unbound.returnsTrigger()
         && (!parameters.isEmpty()
             || unbound.returnsSet()
@@ -202,7 +203,11 @@ public record ObjectBinder(BindContext context) {
             : unbound,
         context.getNames().getCatalog());
     RoutineDescriptor routine =
-        specification.hasReturnBody() ? ReturnBodyBinder.bindCreation(unbound, context) : unbound;
+        ValuesStars.markRoutine(
+            specification.hasReturnBody()
+                ? ReturnBodyBinder.bindCreation(unbound, context)
+                : unbound,
+            context.getNames().getCatalog());
     StringBodyValidator.validateBody(routine, context);
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",

@@ -5,6 +5,7 @@ import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -28,6 +29,7 @@ import dev.muro.types.function.Casts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the RETURN body of a function at its creation, so that it keeps its names like a view. */
@@ -68,7 +70,9 @@ public final class ReturnBodyBinder {
 
   /**
    * Binds the RETURN bodies in {@code catalog}, which a release up to 0.4.0 stored. Such a release
-   * kept no mark of the clause, so this includes a string body of the same text.
+   * kept no mark of the clause, so this includes a string body of the same text. A body with a
+   * literal that depends on the session stays unbound, since that release read it in the session of
+   * each call.
    */
   public static Catalog bindStoredBodies(Catalog catalog) {
     NameResolver resolver = new NameResolver(catalog, List.of(), SearchPath.DEFAULT);
@@ -87,10 +91,14 @@ public final class ReturnBodyBinder {
         return routine;
       }
       BindContext context = new BindContext(resolver, listInputTypes(routine), null);
+      List<Expression.Cast> timeLiterals = new ArrayList<>();
       // A definition that depends on all objects resolves names in the order of those releases.
       context.bindRoutineBody(
           createStoredDefinition(routine, listObjectNames(resolver.getCatalog())),
-          () -> bindBody(routine, context));
+          () -> bindBody(routine, context, null, timeLiterals::add));
+      if (timeLiterals.stream().anyMatch(StoredLiterals::dependsOnSession)) {
+        return routine;
+      }
       return routine.withBoundBody(
           createStoredDefinition(routine, List.copyOf(context.getNamedRelations())));
     } catch (MuroException e) {
@@ -133,7 +141,8 @@ public final class ReturnBodyBinder {
         dependencies,
         List.of(),
         routine.truncatesByBytes(),
-        null);
+        null,
+        false);
   }
 
   static List<SqlType> listInputTypes(RoutineDescriptor routine) {
@@ -151,6 +160,14 @@ public final class ReturnBodyBinder {
   /** As above. {@code parsedBody} is the query, if the caller needs to know its syntax tree. */
   static Relation bindBody(
       RoutineDescriptor routine, BindContext context, @Nullable Query parsedBody) {
+    return bindBody(routine, context, parsedBody, _ -> {});
+  }
+
+  private static Relation bindBody(
+      RoutineDescriptor routine,
+      BindContext context,
+      @Nullable Query parsedBody,
+      Consumer<Expression.Cast> literalListener) {
     RoutineBody.Step step =
         RoutineParser.parseBody(routine, context.getNames().getCatalog()).steps().getFirst();
     RoutineBody.Sql sql =
@@ -173,6 +190,11 @@ public final class ReturnBodyBinder {
           @Override
           public boolean isReturnBody() {
             return true;
+          }
+
+          @Override
+          public void recordStoredLiteral(Expression.Cast cast) {
+            literalListener.accept(cast);
           }
         });
     return new ViewBinder(context)

@@ -28,13 +28,13 @@ import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
-import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,17 +84,15 @@ public final class ViewBinder {
     }
     List<SqlType> types = relation.columns().stream().map(Expression::type).toList();
     return new BoundStatement.CreateView(
-        new ViewDescriptor(
-            name,
-            wrapValuesStars(
-                context.getNames(),
+        ValuesStars.markView(
+            new ViewDescriptor(
+                name,
                 context.getTimeLiterals().replaceLiterals(create.sql()),
-                "(",
-                ").*"),
-            columnNames,
-            types,
-            listDependencies(context),
-            context.getNames().getSearchPath()),
+                columnNames,
+                types,
+                listDependencies(context),
+                context.getNames().getSearchPath()),
+            context.getNames().getCatalog()),
         create.replace());
   }
 
@@ -119,64 +117,80 @@ public final class ViewBinder {
     return relation;
   }
 
-  /**
-   * Up to protocol version 8, {@code VALUES (t.*)} had one column with the whole row. Returns
-   * {@code view} with that spelled out. A new view stores {@code (t.*).*} instead. One of an early
-   * build of version 9 does not, and stays expanded if only that gives its stored column types.
-   */
+  /** Returns {@code view} with the whole rows of its VALUES lists spelled out. */
   static ViewDescriptor keepWholeRows(NameResolver resolver, ViewDescriptor view) {
-    if (view.columnTypes().isEmpty()) {
-      return view;
-    }
-    String sql = wrapValuesStars(resolver, view.sql(), "COALESCE(", ")");
-    if (sql.equals(view.sql())) {
-      return view;
-    }
-    ViewDescriptor wholeRowView =
-        new ViewDescriptor(
-            view.name(),
-            sql,
-            view.columnNames(),
-            view.columnTypes(),
-            view.dependencies(),
-            view.alteredTables(),
-            view.truncatesByBytes(),
-            view.searchPath());
-    return hasStoredKinds(resolver, wholeRowView) || !hasStoredKinds(resolver, view)
-        ? wholeRowView
-        : view;
+    List<ViewDescriptor> readings = ValuesStars.listReadings(view, resolver.getCatalog());
+    return readings.size() == 1
+        ? readings.getFirst()
+        : readings.stream()
+            .filter(reading -> hasStoredKinds(resolver, reading))
+            .findFirst()
+            .orElse(readings.getFirst());
   }
 
-  /** Puts {@code prefix} and {@code suffix} around each {@code table.*} in a VALUES row. */
-  private static String wrapValuesStars(
-      NameResolver resolver, String sql, String prefix, String suffix) {
-    if (!sql.contains("*") || !sql.toLowerCase(Locale.ROOT).contains("values")) {
-      return sql;
+  /**
+   * Up to protocol version 8, the alias of a scalar function with a column alias was a row, and now
+   * it is the value. Corrects the stored types of the views that return it.
+   */
+  public static Catalog correctRowColumns(Catalog catalog) {
+    if (catalog.views().values().stream().noneMatch(ViewBinder::hasAnonymousRowColumn)) {
+      return catalog;
     }
-    SourceRanges ranges = new SourceRanges();
-    SqlParser.parseWithRanges(sql, new LongNames(resolver.getCatalog()), ranges);
-    StringBuilder text = new StringBuilder(sql);
-    for (SourceRanges.Selection star : ranges.listValuesStars().reversed()) {
-      text.insert(star.end(), suffix).insert(star.start(), prefix);
-    }
-    return text.toString();
+    NameResolver resolver = new NameResolver(catalog, List.of(), SearchPath.DEFAULT);
+    return Views.replaceColumnTypes(
+        catalog,
+        view -> {
+          List<SqlType> types =
+              hasAnonymousRowColumn(view)
+                  ? findColumnTypes(resolver, () -> keepWholeRows(resolver, view))
+                  : null;
+          return types == null || types.size() != view.columnTypes().size()
+              ? view.columnTypes()
+              : IntStream.range(0, types.size())
+                  .mapToObj(
+                      index ->
+                          (isAnonymousRow(view.columnTypes().get(index))
+                                      && !isAnonymousRow(types.get(index))
+                                  ? types
+                                  : view.columnTypes())
+                              .get(index))
+                  .toList();
+        });
+  }
+
+  private static boolean hasAnonymousRowColumn(ViewDescriptor view) {
+    return view.columnTypes().stream().anyMatch(ViewBinder::isAnonymousRow);
+  }
+
+  private static boolean isAnonymousRow(SqlType type) {
+    return type.kind().hasRowType() && type.getUserTypeName().isEmpty();
   }
 
   /** Returns whether the text of {@code view} binds, with the kinds of its stored columns. */
   private static boolean hasStoredKinds(NameResolver resolver, ViewDescriptor view) {
+    List<SqlType> types = findColumnTypes(resolver, () -> view);
+    return types != null
+        && types.stream()
+            .map(SqlType::kind)
+            .toList()
+            .equals(view.columnTypes().stream().map(SqlType::kind).toList());
+  }
+
+  /** Returns the types that the text of a view gives, or null if it does not bind. */
+  private static @Nullable List<SqlType> findColumnTypes(
+      NameResolver resolver, Supplier<ViewDescriptor> viewSource) {
     ViewBinder binder = new ViewBinder(new BindContext(resolver, List.of(), null));
-    Query query = binder.parseUserQuery(view.sql(), view.truncatesByBytes());
     try {
-      List<TypeKind> kinds =
-          binder.context.bindViewText(view, () -> binder.planQuery(query)).columns().stream()
-              .map(column -> column.type().kind())
-              .toList();
-      return kinds.equals(view.columnTypes().stream().map(SqlType::kind).toList());
+      ViewDescriptor view = viewSource.get();
+      Query query = binder.parseUserQuery(view.sql(), view.truncatesByBytes());
+      return binder.context.bindViewText(view, () -> binder.planQuery(query)).columns().stream()
+          .map(Expression::type)
+          .toList();
     } catch (MuroException e) {
       if (e.getSqlState() == SqlState.OUT_OF_MEMORY || e.getSqlState() == SqlState.QUERY_CANCELED) {
         throw e;
       }
-      return false;
+      return null;
     }
   }
 

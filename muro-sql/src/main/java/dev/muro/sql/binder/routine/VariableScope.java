@@ -26,4 +26,7 @@ public interface VariableScope {
 
   /** Reports that the statement has a literal whose value depends on the session or the time. */
   default void recordTimeLiteral() {}
+
+  /** Reports {@code cast} of such a literal in a bound RETURN body. */
+  default void recordStoredLiteral(Expression.Cast cast) {}
 }
