@@ -32,7 +32,8 @@ public record BackupContext(
     GroupAdmin admin,
     JobService jobs,
     LocationThreads locationThreads,
-    SecretCipher secrets) {
+    SecretCipher secrets,
+    StallPolicy stalls) {
   /** The keys that a backup contains. */
   static final List<Span> SPANS =
       SpanSets.union(SpanSets.normalize(SystemKeys.DATABASE_SPANS), List.of(Span.USER));

@@ -42,7 +42,10 @@ record BackupJob(BackupContext node, TaskService tasks, VersionPin pin, boolean 
       var _ = node.secrets().decryptSecrets(location);
     } catch (MuroException e) {
       job.saveError(e);
-      Timers.sleepFor(node.environment(), BackupRun.MAX_STALL);
+      long startNanos = node.getNowNanos();
+      while (!node.stalls().shouldReleaseData(startNanos)) {
+        Timers.sleepFor(node.environment(), BackupRun.RETRY_INTERVAL);
+      }
       throw e;
     }
   }

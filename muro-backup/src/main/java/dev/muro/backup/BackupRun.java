@@ -23,6 +23,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.SnapshotTooOldException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,7 +38,10 @@ final class BackupRun {
   static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final long SAME_HOLD = -1;
 
-  /** A stalled archive holds back version collection, so it fails after this long. */
+  /**
+   * A job for which a client waits fails after this long without progress. An archive continues,
+   * and from then on is subject to the {@link StallPolicy}.
+   */
   static final Duration MAX_STALL = Duration.ofMinutes(15);
 
   /**
@@ -63,6 +67,10 @@ final class BackupRun {
   private final ArchiveAudit audit;
   private Checkpoint checkpoint;
   private long progressNanos;
+  private boolean hasCheckedHold;
+
+  /** Whether the last archived time has turned out not to be restorable. */
+  private boolean isChainBroken;
 
   /** The round of changes that is being exported, with its remaining spans. */
   private BackupTask.@Nullable Export round;
@@ -113,16 +121,26 @@ final class BackupRun {
       runStep();
     } catch (ExportScheduler.VersionsCollectedException e) {
       LOG.error("backup job {}: {}", job.getJob().id(), e.getMessage());
-      checkpoint = createStart(0);
-      round = null;
+      abandonCheckpoint();
     } catch (MuroException e) {
       if (!isRetryable(e)) {
         throw e;
       }
+      if (e.getSqlState() == SqlState.DATA_CORRUPTED && !checkpoint.hasSnapshot()) {
+        abandonCheckpoint();
+      }
       Timers.sleepFor(node.environment(), RETRY_INTERVAL);
       trySaveError(e);
     }
-    if (node.getNowNanos() - progressNanos > MAX_STALL.toNanos()) {
+    if (hasHadSnapshot()) {
+      if (checkpoint.timestamp() != 0 && node.stalls().shouldReleaseData(progressNanos)) {
+        LOG.error(
+            "archive job {} is stalled, and gives up the changes since {} to free their space",
+            job.getJob().id(),
+            Instant.EPOCH.plusNanos(checkpoint.timestamp()));
+        abandonCheckpoint();
+      }
+    } else if (node.getNowNanos() - progressNanos > MAX_STALL.toNanos()) {
       throw new MuroException(
           SqlState.IO_ERROR,
           "the backup to %s has made no progress for %d minutes"
@@ -130,7 +148,28 @@ final class BackupRun {
     }
   }
 
+  /** Unpins its versions. Each attempt to begin the next snapshot advances the hold. */
+  private void abandonCheckpoint() {
+    checkpoint = createStart(0);
+    round = null;
+    isRoundRepeated = false;
+  }
+
+  private boolean hasHadSnapshot() {
+    return isContinuous && job.getJob().progress().fractionCompleted() == 1;
+  }
+
   private void runStep() {
+    if (!hasCheckedHold && checkpoint.timestamp() != 0) {
+      // A long pause can end the hold, after which an export can miss a dropped table's rows.
+      if (node.catalogs()
+          .readFresh(SystemKeys.createHoldKey(job.getJob().id()))
+          .value()
+          .isEmpty()) {
+        throw new ExportScheduler.VersionsCollectedException();
+      }
+      hasCheckedHold = true;
+    }
     if (checkpoint.timestamp() == 0) {
       beginFreshSnapshot();
     } else if (!checkpoint.hasSnapshot()) {
@@ -140,6 +179,7 @@ final class BackupRun {
         continueRound();
       } catch (ArchiveAudit.BrokenChainException e) {
         round = null;
+        isChainBroken = true;
         job.saveError(e);
         if (e.getSnapshotTimestamp() == 0) {
           beginFreshSnapshot();
@@ -153,13 +193,7 @@ final class BackupRun {
 
   /** A client waits for the first snapshot, and should learn of a wrong location. */
   private boolean isRetryable(MuroException error) {
-    boolean hasHadSnapshot = isContinuous && job.getJob().progress().fractionCompleted() == 1;
-    return switch (error.getSqlState()) {
-      // During a rolling change of the password, some exporters cannot decrypt the secrets.
-      case IO_ERROR, OBJECT_IN_USE, INVALID_PASSWORD -> hasHadSnapshot;
-      case DATA_CORRUPTED -> checkpoint.hasSnapshot();
-      default -> JobError.isTransient(error);
-    };
+    return hasHadSnapshot() || JobError.isTransient(error);
   }
 
   /** An outage of the system group must not end the attempt, which would unpin its versions. */
@@ -329,8 +363,11 @@ final class BackupRun {
           }
           if (isContinuous && next.hasSnapshot()) {
             transaction.put(RecoveryPoints.LAST_CHECKPOINT_KEY, Checkpoint.CODEC.encode(next));
+          } else if (isChainBroken) {
+            transaction.delete(RecoveryPoints.LAST_CHECKPOINT_KEY);
           }
         });
+    isChainBroken = false;
     checkpoint = next;
     progressNanos = next.timestamp() == 0 ? progressNanos : node.getNowNanos();
   }

@@ -3,6 +3,8 @@ package dev.muro.backup;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.jobs.JobRecord;
+import dev.muro.jobs.JobState;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvSnapshot;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The system group's leader, a job's owner and a node that has just started read the job
  * records, and go on doing so while a backup job is unfinished. If the last two cannot, they keep
- * all versions. No pin outlasts a stall of {@link BackupRun#MAX_STALL}.
+ * all versions, for at most {@link BackupRun#MAX_STALL}. The {@link StallPolicy} ends the other
+ * pins.
  */
 final class VersionPin {
   private static final long OLDEST_TIMESTAMP = 1;
 
-  private record Observation(Bytes checkpoint, long firstNanos) {}
+  private record Observation(Bytes checkpoint, long firstNanos, boolean isReleased) {}
 
   private final BackupContext node;
   private final AtomicBoolean hasUnknownJob = new AtomicBoolean(true);
@@ -54,7 +57,10 @@ final class VersionPin {
       pinCheckpoints(node.jobs().listJobs());
     } catch (MuroException _) {
       // The maintenance of jobs logs an outage of the system group.
-      if (isStalled(lastReadNanos)) {
+      if (snapshot != null
+          && (snapshot.getTimestamp() == OLDEST_TIMESTAMP
+              ? node.getNowNanos() - lastReadNanos > BackupRun.MAX_STALL.toNanos()
+              : node.stalls().shouldReleaseData(lastReadNanos))) {
         pinTimestamp(0);
       }
     }
@@ -65,28 +71,46 @@ final class VersionPin {
     Map<Long, Observation> observations = new LinkedHashMap<>();
     for (JobRecord job : jobs) {
       if (BackupService.isBackupJob(job) && !job.state().isFinished()) {
-        Bytes checkpoint = job.progress().checkpoint();
-        Observation previous = observationsByJob.get(job.id());
-        observations.put(
-            job.id(),
-            previous != null && previous.checkpoint().equals(checkpoint)
-                ? previous
-                : new Observation(checkpoint, lastReadNanos));
+        observations.put(job.id(), observeJob(job));
       }
     }
     observationsByJob = observations;
     needsJobs = !observations.isEmpty();
     pinTimestamp(
         observations.values().stream()
-            .filter(each -> !each.checkpoint().isEmpty() && !isStalled(each.firstNanos()))
+            .filter(each -> !each.checkpoint().isEmpty() && !each.isReleased())
             .map(each -> BackupRun.Checkpoint.CODEC.decode(each.checkpoint()).timestamp())
             .filter(timestamp -> timestamp > 0)
             .min(Comparator.naturalOrder())
             .orElse(0L));
   }
 
-  private boolean isStalled(long progressNanos) {
-    return node.getNowNanos() - progressNanos > BackupRun.MAX_STALL.toNanos();
+  private Observation observeJob(JobRecord job) {
+    Bytes checkpoint = job.progress().checkpoint();
+    Observation previous = observationsByJob.get(job.id());
+    if (previous == null || !previous.checkpoint().equals(checkpoint)) {
+      return new Observation(checkpoint, lastReadNanos, false);
+    }
+    if (previous.isReleased() || !node.stalls().shouldReleaseData(previous.firstNanos())) {
+      return previous;
+    }
+    // An owner of an earlier release would continue without the hold.
+    if (job.state() == JobState.PAUSED && node.catalogs().getTopology().isVersionActive(9)) {
+      releaseHold(job);
+    }
+    return new Observation(checkpoint, previous.firstNanos(), true);
+  }
+
+  /** Lets the dropped tables be cleared, unless {@code paused} has been resumed. */
+  private void releaseHold(JobRecord paused) {
+    node.catalogs()
+        .writeSystemKeys(
+            transaction -> {
+              if (node.jobs().listJobs(transaction).stream()
+                  .anyMatch(job -> job.getFence().equals(paused.getFence()))) {
+                transaction.delete(SystemKeys.createHoldKey(paused.id()));
+              }
+            });
   }
 
   /** Pins nothing for 0. A snapshot is announced only after some seconds, so an equal one stays. */

@@ -5,7 +5,6 @@ import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.FunctionRegistry;
-import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.SetFunctions;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -282,13 +281,6 @@ public final class SchemaObjects {
     return catalog.listObjects(RoutineDescriptor.class).stream()
         .filter(routine -> routine.containsDefaultNode(createUseFilter(sequence)))
         .toList();
-  }
-
-  /** Returns whether the default of {@code column} draws from {@code sequence}. */
-  public static boolean usesSequence(ColumnDescriptor column, SequenceDescriptor sequence) {
-    return column.defaultValue() != null
-        && Expressions.containsNode(
-            column.defaultValue(), GatewayFunctions.buildNextValue(sequence.name())::equals);
   }
 
   private static Predicate<Expression> createUseFilter(SequenceDescriptor sequence) {

@@ -10,6 +10,7 @@ import dev.muro.backup.BackupService;
 import dev.muro.backup.ChangeTracker;
 import dev.muro.backup.LocationThreads;
 import dev.muro.backup.SecretCipher;
+import dev.muro.backup.StallPolicy;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.jobs.JobService;
@@ -135,7 +136,8 @@ public record DataServices(
                 replicas.getAdmin(),
                 jobs,
                 new LocationThreads(environment, backupExecutor),
-                new SecretCipher(password)),
+                new SecretCipher(password),
+                new StallPolicy(environment.clock(), rewrites::haveDisksSpareSpace)),
             changes,
             backupExecutor));
   }

@@ -26,8 +26,6 @@ public final class OutageRetention {
     return nowNanos - startNanos < MAX_DURATION.toNanos()
         // A restore needs a cluster without tables, and waits until their data is cleared.
         && !context.store().getCache().getCatalog().tables().isEmpty()
-        && context.store().getTopology().isVersionActive(9)
-        && context.countTransactions(new RewriteProtocol.CountFullDisks()).stream()
-            .allMatch(node -> node.affectedCount() == 0);
+        && context.haveDisksSpareSpace();
   }
 }

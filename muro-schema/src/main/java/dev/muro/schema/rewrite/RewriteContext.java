@@ -82,4 +82,11 @@ public record RewriteContext(
     answers.forEach(answer -> client.observeTimestamp(answer.snapshotTimestamp()));
     return answers.stream().map(TransactionCounts::counts).toList();
   }
+
+  /** Asks the reachable nodes, and blocks. Returns false before protocol version 9. */
+  boolean haveDisksSpareSpace() {
+    return store.getTopology().isVersionActive(9)
+        && countTransactions(new RewriteProtocol.CountFullDisks()).stream()
+            .allMatch(node -> node.affectedCount() == 0);
+  }
 }

@@ -270,6 +270,11 @@ public final class RewriteService implements LayoutRewriter {
     return context.getNowNanos();
   }
 
+  /** See {@link RewriteContext#haveDisksSpareSpace}. */
+  public boolean haveDisksSpareSpace() {
+    return context.haveDisksSpareSpace();
+  }
+
   public AllowedSitePlacer createPlacer(Catalog catalog) {
     return new AllowedSitePlacer(context, catalog);
   }

@@ -18,7 +18,6 @@ import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobState;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.simenv.SimulatedNode;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvTransaction;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,6 +34,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive is healthy only while its newest time is recent and can be restored. */
@@ -122,44 +122,102 @@ class ArchiveHealthTest {
     }
   }
 
-  @Test
-  void stalledArchiveFailsAndCanStartAgain() throws IOException {
-    Path unmounted = Files.move(root, directory.resolve("unmounted"));
-    cluster.getSimulation().runFor(Duration.ofMinutes(14));
-    assertThat(archived.describeArchive().state()).isEqualTo(JobState.RUNNING);
-    cluster.getSimulation().runFor(Duration.ofMinutes(2));
-    assertThat(archived.describeArchive().state()).isEqualTo(JobState.FAILED);
-
-    Files.move(unmounted, root);
-    archived.startArchive(location);
-    checkNewestTime();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "archive-gap", message = "state after the outage.*but was: FAILED")
-  void archiveOutlastsALongOutageOfItsLocation() throws IOException {
-    Files.move(root, directory.resolve("unmounted"));
-
-    cluster.getSimulation().runFor(Duration.ofMinutes(16));
-
-    assertThat(archived.describeArchive().state())
-        .as("state after the outage")
-        .isEqualTo(JobState.RUNNING);
-  }
-
-  @Test
-  void archiveTakesNewSnapshotAfterLongPause() {
-    callJobProcedure("pause_job");
+  /** A table is created, filled and dropped during the stall. */
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void archiveOutlastsALongStall(boolean isPaused, boolean hasSpareSpace) throws IOException {
+    Path unmounted = directory.resolve("unmounted");
+    if (isPaused) {
+      callJobProcedure("pause_job");
+    } else {
+      Files.move(root, unmounted);
+    }
+    setSpareBytes(hasSpareSpace ? 1L << 40 : -1);
+    archived.executeSql("CREATE TABLE scratch (id int PRIMARY KEY)");
+    archived.executeSql("INSERT INTO scratch VALUES (1)");
+    archived.runInsertions(Duration.ofSeconds(10));
+    Instant stalledTime = archived.getTime().minusSeconds(5);
+    archived.executeSql("DROP TABLE scratch");
+    long dropVersion = cluster.getFirstNode().getCatalog().version();
     cluster.getSimulation().runFor(Duration.ofMinutes(16));
     archived.runInsertions(Duration.ofMinutes(2));
+
+    assertThat(archived.describeArchive().state())
+        .isEqualTo(isPaused ? JobState.PAUSED : JobState.RUNNING);
+    assertThat(archived.isArchiveHealthy()).isFalse();
+    assertThat(hasUnclearedTable(dropVersion))
+        .as("the dropped table is kept")
+        .isEqualTo(hasSpareSpace);
+    setSpareBytes(1L << 40);
+    if (isPaused) {
+      callJobProcedure("resume_job");
+    } else {
+      Files.move(unmounted, root);
+    }
+    archived.runInsertions(Duration.ofSeconds(15));
+
+    checkNewestTime();
+    archived.checkListedTimes(location);
+    try (BackupRepository repository = new BackupRepository(location)) {
+      assertThat(repository.listChains()).hasSize(hasSpareSpace ? 1 : 2);
+      assertThat(repository.verifyFiles()).isPositive();
+    }
+    if (hasSpareSpace) {
+      archived.checkRestore(location, stalledTime);
+      assertThat(ArchivedCluster.readRows(location, stalledTime, "scratch").rows()).hasSize(1);
+    } else {
+      assertThatThrownBy(() -> archived.checkRestore(location, stalledTime))
+          .hasMessageContaining("no backup covers");
+    }
+  }
+
+  /** The versions outlast the hold by some seconds. */
+  @Test
+  void archiveThatHasLostItsHoldTakesNewSnapshot() {
+    callJobProcedure("pause_job");
+    Bytes holdKey = SystemKeys.createHoldKey(archived.describeArchive().id());
+    archived.runTask(
+        node -> {
+          node.getData().catalogStore().writeSystemKeys(transaction -> transaction.delete(holdKey));
+          return true;
+        });
+    archived.runInsertions(Duration.ofSeconds(5));
     callJobProcedure("resume_job");
     archived.runInsertions(Duration.ofSeconds(15));
 
     checkNewestTime();
     try (BackupRepository repository = new BackupRepository(location)) {
-      assertThat(repository.listChains()).as("chains after the pin has ended").hasSize(2);
-      assertThat(repository.verifyFiles()).isPositive();
+      assertThat(repository.listChains()).hasSize(2);
     }
+  }
+
+  @Test
+  void brokenChainHasNoRecoveryPointUntilItsNextSnapshot() throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve("snapshots"))) {
+      Files.delete(files.findFirst().orElseThrow());
+    }
+
+    // A file in place of this directory makes the next snapshot fail.
+    Files.deleteIfExists(root.resolve("locks"));
+    Files.createFile(root.resolve("locks"));
+    archived.runInsertions(Duration.ofSeconds(30));
+
+    assertThat(RecoveryPoints.findLatestNanos(List.of(archived.describeArchive()))).isEmpty();
+    Files.delete(root.resolve("locks"));
+    archived.runInsertions(Duration.ofSeconds(15));
+    checkNewestTime();
+  }
+
+  private void setSpareBytes(long byteCount) {
+    cluster.getSimulation().getNodes().getLast().getDisk().setSpareBytes(byteCount);
+  }
+
+  private boolean hasUnclearedTable(long dropVersion) {
+    Bytes key = SystemKeys.createDroppedSpansKey(dropVersion);
+    return archived
+        .runTask(node -> node.getData().catalogStore().readFresh(key))
+        .value()
+        .isPresent();
   }
 
   @Test

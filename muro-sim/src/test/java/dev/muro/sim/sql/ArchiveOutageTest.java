@@ -30,6 +30,11 @@ class ArchiveOutageTest {
   }
 
   @Test
+  void longOutageOfSystemGroupLeavesNoGap() {
+    runOutage(() -> cluster.getSimulation().runFor(Duration.ofMinutes(15)));
+  }
+
+  @Test
   void restartOfOwnerDuringThatOutageLeavesNoGap() {
     runOutage(
         () -> {

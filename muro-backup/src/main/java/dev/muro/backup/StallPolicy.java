@@ -1,0 +1,38 @@
+package dev.muro.backup;
+
+import dev.muro.common.Clock;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+
+/** Decides how long the cluster keeps old versions and dropped tables for a job. Thread-safe. */
+public final class StallPolicy {
+  /** Old versions also slow down reads, so they are not kept without a limit. */
+  private static final Duration MAX_RETENTION = Duration.ofDays(1);
+
+  private static final Duration MEASUREMENT_INTERVAL = Duration.ofSeconds(30);
+
+  private record Measurement(long monotonicNanos, boolean hasSpareSpace) {}
+
+  private final Clock clock;
+  private final BooleanSupplier spareSpaceCheck;
+  private volatile Measurement measurement;
+
+  /** {@code spareSpaceCheck} asks whether all disks have spare space, and blocks. */
+  public StallPolicy(Clock clock, BooleanSupplier spareSpaceCheck) {
+    this.clock = clock;
+    this.spareSpaceCheck = spareSpaceCheck;
+    measurement = new Measurement(clock.getMonotonicNanos(), true);
+  }
+
+  /** Returns whether a job whose last progress was at {@code progressNanos} loses them. Blocks. */
+  boolean shouldReleaseData(long progressNanos) {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - progressNanos <= BackupRun.MAX_STALL.toNanos()) {
+      return false;
+    }
+    if (nowNanos - measurement.monotonicNanos() > MEASUREMENT_INTERVAL.toNanos()) {
+      measurement = new Measurement(nowNanos, spareSpaceCheck.getAsBoolean());
+    }
+    return !measurement.hasSpareSpace() || nowNanos - progressNanos > MAX_RETENTION.toNanos();
+  }
+}
