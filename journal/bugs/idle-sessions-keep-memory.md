@@ -1,4 +1,4 @@
-# Idle sessions make others' large statements fail (partly fixed)
+# Idle sessions make others' large statements fail
 
 - **Found by** the review of documented limits.
 - **Symptom:** a statement that fits the memory limit gets 53200 while idle sessions hold the rest. 22 of 24 clients that each sent 12 MB failed.
@@ -16,6 +16,7 @@
 - **Other forms:** small named statements were outside the ledger, and now count for the first session that names them. Counting them for every session
   would charge thousands of tellers for the same few trees. The locks of idle transactions filled a leader's memory; it now releases the largest holders.
 - **Explicit locks:** a leader must not take them away, so it sends `ReclaimLocks` to the gateway, and holds the new request for up to 1 s. The gateway aborts the transaction only if it has been idle for 4 s in all groups.
-- **Still open:** by reading, the tasks of a suspended query at other nodes.
+- **Suspended queries:** their tasks at another node had no owner there. Each now has one, which is idle while no task works or waits for memory. Ending it needs no new message:
+  the gateway's probe takes it for a lost node, and the query resumes elsewhere at its next fetch.
 - **Cost:** an idle session can be ended, after another has waited 5 s. One unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
-- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest`, `LeaderMemoryTest` and `IdleSessionMemoryTest`.
+- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest`, `LeaderMemoryTest`, `ExecutionTest` and `IdleSessionMemoryTest`.

@@ -13,5 +13,7 @@
   Such a query now discards what it has read ahead, and runs again with all tasks at the gateway, whose reads are repeated at another copy.
   It costs the first attempt, and the other nodes' cores and local reads. If the gateway lacks memory or spill space before the first row, the query streams
   from all nodes as before, since a certain error would be worse than a possible one.
-- **Still open:** The loss of a node in that last case. `aGatewayWithoutSpillSpaceOutlastsTheLossOfANode` is the expected failure.
+- **Random columns:** A column such as `random()` or `gen_random_uuid()`, which reads no other column and neither selects nor orders rows, is left out of the digests, so such a query resumes in that case too.
+  `random() + x` stays in them: without it, rows that differ only in `x` would be taken for each other.
+- **Still open:** The loss of a node in that last case, if the set of rows or other values vary. The sent rows can then be neither stored nor reproduced. `aRandomSampleOutlastsTheLossOfANodeWithoutSpillSpace` is the expected failure.
 - **Test:** `OutputLogTest`, `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow` and `ExecutionTest`.

@@ -7,9 +7,14 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.distributed.TaskRequest;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryPool;
 import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,10 +37,16 @@ class ExecutionTest {
       "SELECT t.transfer_id, t.posted_at, u.posted_at, u.amount FROM transactions t"
           + " JOIN transactions u ON u.counterparty_id = t.counterparty_id";
 
+  private static final String RANDOM_RESULT =
+      LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),");
+
   private final TestCluster cluster = BankFixture.createCluster(TRANSACTION_COUNT, 48 << 20);
+
+  private final List<ResultCursor> cursors = new ArrayList<>();
 
   @AfterEach
   void checkEverythingIsReleased() throws InterruptedException {
+    cursors.forEach(ResultCursor::close);
     cluster.waitUntilIdle();
     cluster.close();
   }
@@ -235,9 +246,7 @@ class ExecutionTest {
                 .mapToLong(engine -> engine.getTaskService().getMemoryPool().getTotalSpilledBytes())
                 .sum();
     long earlierBytes = spilledBytes.getAsLong();
-    try (ResultCursor cursor =
-        cluster.open(
-            cluster.plan(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")), () -> {})) {
+    try (ResultCursor cursor = cluster.open(cluster.plan(RANDOM_RESULT), () -> {})) {
       assertThat(cursor.nextRow()).isNotNull();
       assertThat(spilledBytes.getAsLong()).isEqualTo(earlierBytes);
     }
@@ -246,8 +255,7 @@ class ExecutionTest {
   @Test
   void losingANodeAfterTheFirstVolatileRowReturnsAllRows() {
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
-    assertThat(countRowsDespiteNodeLoss(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")))
-        .isEqualTo(800_000);
+    assertThat(countRowsDespiteNodeLoss(RANDOM_RESULT)).isEqualTo(800_000);
   }
 
   @Test
@@ -257,20 +265,59 @@ class ExecutionTest {
   }
 
   @Test
-  void aVolatileResultThatTheGatewayCannotComputeAloneStreamsFromAllNodes() {
-    assertThat(1 + readToEnd(openWithShortageAtGateway())).isEqualTo(800_000);
+  void suspendedQueriesReleaseTheMemoryOfOtherNodesAndResume() {
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
+    String wideJoin =
+        LARGE_RESULT.replaceAll("(\\w\\.counterparty_id)", "lpad($1::text, 500, '0')");
+    MemoryPool pool;
+    do {
+      cursors.add(cluster.open(cluster.plan(wideJoin), () -> {}));
+      assertThat(cursors.getLast().nextRow()).isNotNull();
+      pool =
+          cluster.engines.stream()
+              .skip(1)
+              .map(engine -> engine.getTaskService().getMemoryPool())
+              .max(Comparator.comparingLong(MemoryPool::getReservedBytes))
+              .orElseThrow();
+    } while (pool.getReservedBytes() < pool.getTaskShareBytes() * 3 / 2);
+
+    // Together they need more than the suspended queries leave.
+    try (MemoryAccount first = new MemoryAccount(pool);
+        MemoryAccount second = new MemoryAccount(pool)) {
+      first.allocate(pool.getTaskShareBytes() * 4 / 5);
+      second.allocate(pool.getTaskShareBytes() * 4 / 5);
+    }
+
+    cursors.subList(1, cursors.size()).forEach(ResultCursor::close);
+    assertThat(1 + readToEnd(cursors.getFirst())).isEqualTo(800_000);
   }
 
   @Test
-  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
+  void aVolatileResultThatTheGatewayCannotComputeAloneStreamsFromAllNodes() {
+    assertThat(1 + readToEnd(openWithShortageAtGateway(RANDOM_RESULT))).isEqualTo(800_000);
+  }
+
+  @Test
   void aGatewayWithoutSpillSpaceOutlastsTheLossOfANode() {
-    ResultCursor cursor = openWithShortageAtGateway();
+    ResultCursor cursor = openWithShortageAtGateway(RANDOM_RESULT);
     cluster.network.losesResponse = (_, _) -> true;
     assertThat(1 + readToEnd(cursor)).isEqualTo(800_000);
   }
 
-  /** Reads the first row of a volatile query whose second attempt fails with 53100. */
-  private ResultCursor openWithShortageAtGateway() {
+  @Test
+  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
+  void aRandomSampleOutlastsTheLossOfANodeWithoutSpillSpace() {
+    ResultCursor cursor =
+        openWithShortageAtGateway(
+            LARGE_RESULT + " WHERE random() < 0.5 + 0 * (t.amount + u.amount)");
+    cluster.network.losesResponse = (_, _) -> true;
+    assertThat(readToEnd(cursor)).isBetween(300_000, 500_000);
+  }
+
+  /**
+   * Reads the first row of the volatile query {@code sql}, whose second attempt fails with 53100.
+   */
+  private ResultCursor openWithShortageAtGateway(String sql) {
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     AtomicBoolean hasFinishedAttempt = new AtomicBoolean();
     AtomicBoolean hasFailed = new AtomicBoolean();
@@ -281,7 +328,7 @@ class ExecutionTest {
         };
     ResultCursor cursor =
         cluster.open(
-            cluster.plan(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")),
+            cluster.plan(sql),
             () -> {
               if (hasFinishedAttempt.get() && hasFailed.compareAndSet(false, true)) {
                 throw new MuroException(SqlState.DISK_FULL, "could not write a spill file");

@@ -18,6 +18,8 @@ import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.schedule.CopySource;
 import dev.muro.exec.schedule.Stage;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,6 +29,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,7 +125,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     this.readsAhead =
         !isBlocking && !snapshot.isStale() && (!isRepeatable || hasSort(definition.plan()));
     this.mayResume = !isBlocking && !snapshot.isStale();
-    this.output = new OutputLog(service.getMemoryPool());
+    this.output = new OutputLog(service.getMemoryPool(), collectRandomColumns(definition.plan()));
     this.service = service;
     this.definition = definition;
     this.root = root;
@@ -320,6 +324,31 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       case PlanNode.Aggregate aggregate -> aggregate.step() != AggregationStep.PARTIAL;
       default -> node.getInputs().size() == 1 && isBlocking(node.getInputs().getFirst());
     };
+  }
+
+  /**
+   * Returns the output columns that are drawn anew for each row, as {@code random()} is, and that
+   * neither depend on the row nor select or order it.
+   */
+  private static Set<Integer> collectRandomColumns(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Exchange exchange -> collectRandomColumns(exchange.input());
+      case PlanNode.Project(PlanNode input, List<Expression> expressions) -> {
+        Set<Integer> inputColumns = collectRandomColumns(input);
+        yield IntStream.range(0, expressions.size())
+            .filter(index -> isRandom(expressions.get(index), inputColumns))
+            .boxed()
+            .collect(Collectors.toSet());
+      }
+      default -> Set.of();
+    };
+  }
+
+  private static boolean isRandom(Expression expression, Set<Integer> randomColumns) {
+    return expression instanceof Expression.ColumnReference(int column, _)
+        ? randomColumns.contains(column)
+        : Expressions.isVolatile(expression)
+            && !Expressions.containsNode(expression, Expression.ColumnReference.class::isInstance);
   }
 
   /** Rows with equal sort keys come in no fixed order. */

@@ -8,6 +8,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.MemoryOwner;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.block.ColumnStore;
 import dev.muro.exec.exchange.Inbox;
@@ -53,6 +54,11 @@ final class LocalQuery {
   private final AtomicInteger lastRunId = new AtomicInteger();
   private final AtomicReference<@Nullable MuroException> failure = new AtomicReference<>();
   private volatile long renewedAtNanos = System.nanoTime();
+  private final MemoryOwner memoryOwner;
+  private final AtomicInteger memoryWaiterCount = new AtomicInteger();
+
+  /** The end of the last interval in which a task has worked. */
+  private volatile long activeAtNanos = System.nanoTime();
 
   /** Confined to the control thread, as are the following fields. */
   private final Set<Integer> incompleteChannelIds = new TreeSet<>();
@@ -60,7 +66,13 @@ final class LocalQuery {
   private final MemoryAccount bufferMemory;
   private long reportedCpuNanos;
 
-  LocalQuery(TaskService service, QueryId id, QueryGraph graph, KvSnapshot snapshot) {
+  LocalQuery(
+      TaskService service,
+      QueryId id,
+      MemoryOwner memoryOwner,
+      QueryGraph graph,
+      KvSnapshot snapshot) {
+    this.memoryOwner = memoryOwner;
     this.service = service;
     this.node = service.getNode();
     this.id = id;
@@ -69,7 +81,7 @@ final class LocalQuery {
     this.reportedCpuNanos = service.readQueryCpuNanos();
     this.counters = new PlanCounters(graph.getDefinition().plan());
     this.sender = new PageSender(this, service);
-    this.bufferMemory = new MemoryAccount(service.getMemoryPool());
+    this.bufferMemory = new MemoryAccount(service.getMemoryPool(), memoryOwner);
     for (Channel channel : graph.getChannels()) {
       if (channel.receivers().contains(node.nodeId())) {
         incompleteChannelIds.add(channel.id());
@@ -206,6 +218,9 @@ final class LocalQuery {
   private double measureCpuShare() {
     long busyNanos =
         workers.values().stream().mapToLong(StageWorker::takeBusyNanos).max().orElse(0);
+    if (busyNanos > 0) {
+      activeAtNanos = System.nanoTime();
+    }
     long cpuNanos = service.readQueryCpuNanos() - reportedCpuNanos;
     reportedCpuNanos += cpuNanos;
     return cpuNanos >= busyNanos ? 1 : (double) cpuNanos / busyNanos;
@@ -265,7 +280,24 @@ final class LocalQuery {
   }
 
   MemoryAccount createTaskMemory(TaskThread thread) {
-    return bufferMemory.createForTask(thread::runBlocking);
+    return bufferMemory.createForTask(
+        wait -> {
+          memoryWaiterCount.incrementAndGet();
+          try {
+            thread.runBlocking(wait);
+          } finally {
+            memoryWaiterCount.decrementAndGet();
+          }
+        });
+  }
+
+  MemoryOwner getMemoryOwner() {
+    return memoryOwner;
+  }
+
+  /** Returns for how long the tasks have only waited for other nodes. */
+  long getIdleNanos() {
+    return memoryWaiterCount.get() > 0 ? 0 : System.nanoTime() - activeAtNanos;
   }
 
   TaskContext createTaskContext(

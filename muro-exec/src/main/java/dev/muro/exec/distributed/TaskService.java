@@ -10,6 +10,7 @@ import dev.muro.common.SharedCarrier;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.common.ThreadClass;
+import dev.muro.common.resource.MemoryOwner;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.exchange.Compression;
 import dev.muro.exec.operator.memory.MemoryPool;
@@ -273,7 +274,12 @@ public final class TaskService implements AutoCloseable {
     Bytes encoded = Compression.compress(SPECIFICATIONS.encode(specification));
     QueryId queryId = new QueryId(node.nodeId(), nextSequence.getAndIncrement());
     LocalQuery query =
-        new LocalQuery(this, queryId, new QueryGraph(node.nodeId(), specification), snapshot);
+        new LocalQuery(
+            this,
+            queryId,
+            MemoryOwner.getCurrent(),
+            new QueryGraph(node.nodeId(), specification),
+            snapshot);
     QueryCoordinator coordinator =
         new QueryCoordinator(query, schedule, context, restartPermission);
     queries.put(queryId, query);
@@ -379,10 +385,12 @@ public final class TaskService implements AutoCloseable {
     QuerySpecification specification =
         SPECIFICATIONS.decode(Compression.decompress(start.specification()));
     QueryDefinition definition = specification.definition();
+    MemoryOwner owner = new MemoryOwner();
     LocalQuery query =
         new LocalQuery(
             this,
             queryId,
+            owner,
             new QueryGraph(queryId.gateway(), specification),
             node.kvClient()
                 .openSnapshotAt(
@@ -390,6 +398,13 @@ public final class TaskService implements AutoCloseable {
                     definition.timestamp(),
                     specification.statementAge()));
     queries.put(queryId, query);
+    // The gateway takes the end of a suspended query for the loss of this node, and resumes it.
+    limits
+        .memory()
+        .addOwner(
+            owner,
+            new MemoryOwner.Client(
+                query::getIdleNanos, _ -> control.execute(() -> finishQuery(queryId))));
     runForQuery(query, () -> query.startStages(start.chunksByStage()));
     scheduleTicks(query);
     EarlyRequests early = earlyRequests.remove(queryId);
@@ -407,6 +422,9 @@ public final class TaskService implements AutoCloseable {
       return UNKNOWN_QUERY;
     }
     query.close();
+    if (!queryId.gateway().equals(node.nodeId())) {
+      limits.memory().removeOwner(query.getMemoryOwner());
+    }
     queries.remove(queryId);
     return new TaskResponse.Counters(query.getCounters().toList(), getLoad());
   }

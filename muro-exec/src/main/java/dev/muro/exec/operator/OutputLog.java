@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class OutputLog implements AutoCloseable {
     }
   }
 
+  private final Set<Integer> ignoredColumns;
   private final MessageDigest hasher;
   private final BytesWriter encodedRow = new BytesWriter();
   private final BytesWriter lastPage = new BytesWriter();
@@ -44,7 +46,9 @@ public final class OutputLog implements AutoCloseable {
   private long rowCount;
   private boolean isComplete = true;
 
-  public OutputLog(MemoryPool pool) {
+  /** {@code ignoredColumns} have values that are as valid for any other row. */
+  public OutputLog(MemoryPool pool, Set<Integer> ignoredColumns) {
+    this.ignoredColumns = ignoredColumns;
     file = new TemporaryFile(pool);
     try {
       hasher = MessageDigest.getInstance("SHA-256");
@@ -125,9 +129,9 @@ public final class OutputLog implements AutoCloseable {
   }
 
   private ByteBuffer hashRow(@Nullable Object[] row) {
-    for (Object value : row) {
+    for (int column = 0; column < row.length; column++) {
       encodedRow.clear();
-      RowCodec.writeValue(encodedRow, value);
+      RowCodec.writeValue(encodedRow, ignoredColumns.contains(column) ? null : row[column]);
       hasher.update(encodedRow.getBuffer(), 0, encodedRow.size());
     }
     return ByteBuffer.wrap(hasher.digest());

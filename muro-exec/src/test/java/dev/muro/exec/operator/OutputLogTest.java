@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class OutputLogTest {
 
   private List<Object> resumeRows(List<Long> recorded, List<Long> repeated, boolean isOrdered) {
     MemoryPool pool = new MemoryPool(new MemoryLedger(64 << 20), directory);
-    try (OutputLog log = new OutputLog(pool);
+    try (OutputLog log = new OutputLog(pool, Set.of());
         MemoryAccount memory = new MemoryAccount(pool)) {
       createBatches(recorded).forEachRemaining(log::recordRows);
       Iterator<RowBatch> input = createBatches(repeated);

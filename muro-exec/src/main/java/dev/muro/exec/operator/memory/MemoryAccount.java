@@ -51,16 +51,22 @@ public final class MemoryAccount implements AutoCloseable {
 
   /** Creates an empty account for a whole query. */
   public MemoryAccount(MemoryPool pool) {
-    this(pool, null, null, Runnable::run);
+    this(pool, MemoryOwner.getCurrent());
+  }
+
+  /** As above, for a query of {@code owner}. */
+  public MemoryAccount(MemoryPool pool, MemoryOwner owner) {
+    this(pool, owner, null, null, Runnable::run);
   }
 
   private MemoryAccount(
       MemoryPool pool,
+      MemoryOwner owner,
       @Nullable MemoryAccount parent,
       @Nullable MemoryAccount query,
       Executor waitExecutor) {
     this.pool = pool;
-    this.owner = query == null ? MemoryOwner.getCurrent() : query.owner;
+    this.owner = owner;
     this.parent = parent;
     this.query = query == null ? this : query;
     this.waitExecutor = waitExecutor;
@@ -72,12 +78,12 @@ public final class MemoryAccount implements AutoCloseable {
    * @param waitExecutor runs a wait on the calling thread, without the task's CPU permit
    */
   public MemoryAccount createForTask(Executor waitExecutor) {
-    return new MemoryAccount(pool, null, query, waitExecutor);
+    return new MemoryAccount(pool, owner, null, query, waitExecutor);
   }
 
   /** Returns an account for one run of a subplan, which is closed before this one. */
   public MemoryAccount createChild() {
-    return new MemoryAccount(pool, this, query, waitExecutor);
+    return new MemoryAccount(pool, owner, this, query, waitExecutor);
   }
 
   /** Estimates the heap that {@code row} retains. */
