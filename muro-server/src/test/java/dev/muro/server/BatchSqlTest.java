@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +65,31 @@ class BatchSqlTest extends ClusterTestBase {
     assertThat(executeSql("SELECT last_value FROM attempts")).containsExactly("2");
     assertSqlState("BK001", formatCall("refused", "SELECT 1", "CALL fail_always($1)"));
     assertSqlState("23514", formatCall("unread", "SELECT refuse('23514')", "CALL fail_once($1)"));
+  }
+
+  @Test
+  void storesNoValueOfAnEarlierTypeDefinition() throws Exception {
+    executeSql(
+        "CREATE TYPE state AS ENUM ('open', 'closed', 'lost'); CREATE TYPE pair AS (x int, y text); CREATE DOMAIN fee AS int",
+        "CREATE TABLE copies (id int CONSTRAINT mistake CHECK (id < 0), state state, pair pair, fee fee)");
+    String insert = "INSERT INTO copies (id, %s) SELECT 1, ($1)[1]";
+    String reordered = formatCall("reordered", "SELECT 'open'::state", insert.formatted("state"));
+    String removed = formatCall("removed", "SELECT 'lost'::state", insert.formatted("state"));
+    String retyped = formatCall("retyped", "SELECT (1, 'a')::pair", insert.formatted("pair"));
+    String checked = formatCall("checked", "SELECT (-1)::fee", insert.formatted("fee"));
+    for (String call : List.of(reordered, removed, retyped, checked)) {
+      assertSqlState("23514", call);
+    }
+    executeSql(
+        "DROP TABLE copies; DROP TYPE state; DROP TYPE pair; ALTER DOMAIN fee ADD CHECK (VALUE > 0)",
+        "CREATE TYPE state AS ENUM ('closed', 'open'); CREATE TYPE pair AS (x text, y int)",
+        "CREATE TABLE copies (id int, state state, pair pair, fee fee)");
+
+    executeSql(reordered);
+    assertSqlState("22P02", removed);
+    assertSqlState("42846", retyped);
+    assertSqlState("23514", checked);
+    assertThat(executeSql("SELECT state, state = 'open' FROM copies")).containsExactly("open|t");
   }
 
   @Test

@@ -23,7 +23,6 @@ import dev.muro.pgwire.session.FailureKind;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
-import dev.muro.types.RowCodec;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -236,7 +235,8 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
                 if (chunk != null) {
                   fetchAllRows(
                       transaction.execute(
-                          step.statement(), sessions.apply(RowCodec.decode(chunk))));
+                          step.statement(),
+                          sessions.apply(ChunkTypes.decodeChunk(chunk, step.parameterTypes()))));
                 }
                 transaction.runDeferredTriggers();
                 transaction.requireFenceKeys(Set.of(step.fence().createKey()));
@@ -258,7 +258,7 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
   private void checkTypesUnchanged(StepInput step) {
     if (!ChunkTypes.resolveTypes(services, step.storedTypes(), step.settings())
         .equals(step.parameterTypes())) {
-      throw new MuroException(SqlState.QUERY_CANCELED, "a row type has changed during the step");
+      throw new MuroException(SqlState.QUERY_CANCELED, "a type has changed during the step");
     }
   }
 
