@@ -18,6 +18,7 @@ import picocli.CommandLine.Mixin;
       ClusterAddNodeCommand.class,
       ClusterTokenCommand.class,
       ClusterVerifierCommand.class,
+      ClusterReplaceKeyCommand.class,
       ClusterDecommissionCommand.class,
       ClusterRemoveCommand.class
     })

@@ -85,6 +85,7 @@ class MembershipCommandTest {
     }
 
     assertThat(runCommand("add-node --site=north")).as(errors.toString()).isZero();
+    checkKeyReplacement();
 
     try (Connection connection = connectToSite("north");
         ResultSet result =
@@ -94,6 +95,26 @@ class MembershipCommandTest {
                     "SELECT string_agg(node_name, ' ' ORDER BY node_name) FROM muro.nodes")) {
       assertThat(result.next()).isTrue();
       assertThat(result.getString(1)).isEqualTo("hq-1 north-1");
+    }
+  }
+
+  /** The founder has the only copies, so the other node needs its new key for any query. */
+  private void checkKeyReplacement() throws Exception {
+    Path key = directory.resolve("certificates/node-0.key");
+    String formerKey = Files.readString(key);
+    assertThat(
+            runCommand(
+                "replace-key hq-1 --certificate="
+                    + directory.resolve("certificates/member-north-1.crt")))
+        .isEqualTo(2);
+    assertThat(errors.toString()).contains("the key is that of node north-1");
+
+    assertThat(runCommand("replace-key hq-1")).as(errors.toString()).isZero();
+
+    assertThat(Files.readString(key)).isNotEqualTo(formerKey);
+    try (Connection connection = connectToSite("north");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE payments (id int PRIMARY KEY)");
     }
   }
 

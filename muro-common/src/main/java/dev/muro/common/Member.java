@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param slot the index in its site, which a new member can take over from a removed one
  * @param address where the node runs; null until it has registered, and fixed afterwards
  * @param publicKey in X.509 encoding; empty for a founder, whose key the cluster's certificate
- *     authority certifies for {@code id}
+ *     authority certifies for {@code id}, until that key is replaced
  * @param epoch that of the change which wrote this entry
  */
 public record Member(
@@ -26,10 +26,6 @@ public record Member(
 
   public NodeInfo toNodeInfo() {
     return new NodeInfo(id, name, site, siteName);
-  }
-
-  public boolean isFounder() {
-    return publicKey.isEmpty();
   }
 
   /** Returns whether a process at {@code actualAddress} may act as this member. */
@@ -50,6 +46,10 @@ public record Member(
   public Member withVersions(VersionRange newVersions) {
     return new Member(
         id, name, site, siteName, slot, address, publicKey, newVersions, state, epoch);
+  }
+
+  Member withKey(Bytes newKey) {
+    return new Member(id, name, site, siteName, slot, address, newKey, versions, state, epoch);
   }
 
   Member withEpoch(long newEpoch) {

@@ -95,6 +95,19 @@ public record Membership(
     return members.stream().filter(member -> member.name().equals(name)).findFirst().orElse(null);
   }
 
+  /** Returns the member called {@code name}, which must not be revoked. */
+  public Member getAdmittedMember(String name) {
+    Member member = findMember(name);
+    if (member == null || member.state().isRevoked()) {
+      throw new IllegalArgumentException("no member of the cluster is called " + name);
+    }
+    return member;
+  }
+
+  public boolean isFounder(NodeId id) {
+    return id.compareTo(members.get(founderCount - 1).id()) <= 0;
+  }
+
   /** Returns the members that are not {@link MemberState#REMOVED}. */
   public List<Member> listCurrentMembers() {
     return members.stream().filter(member -> member.state() != MemberState.REMOVED).toList();
@@ -118,6 +131,17 @@ public record Membership(
   /** Adds or replaces {@code member} in the next epoch. Only the system group may publish that. */
   public Membership withMember(Member member) {
     return merge(withEntries(epoch + 1, List.of(member.withEpoch(epoch + 1))));
+  }
+
+  /** Makes {@code publicKey} the only key of the member {@code name}, unless it already is. */
+  public Membership withKey(String name, Bytes publicKey) {
+    Member member = getAdmittedMember(name);
+    for (Member other : members) {
+      if (other.publicKey().equals(publicKey) && !other.equals(member)) {
+        throw new IllegalArgumentException("the key is that of node " + other.name());
+      }
+    }
+    return member.publicKey().equals(publicKey) ? this : withMember(member.withKey(publicKey));
   }
 
   /**

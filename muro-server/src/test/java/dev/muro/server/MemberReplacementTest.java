@@ -7,6 +7,7 @@ import dev.muro.common.Codec;
 import dev.muro.common.Membership;
 import dev.muro.net.operator.Operation;
 import dev.muro.server.membership.ClusterJoin;
+import dev.muro.server.membership.KeyReplacement;
 import dev.muro.server.membership.MemberDeparture;
 import dev.muro.server.membership.MembershipProtocol;
 import java.io.IOException;
@@ -83,6 +84,13 @@ class MemberReplacementTest {
           "CALL muro.pause_allocator()",
           "CREATE TABLE accounts (id int PRIMARY KEY)",
           "CALL muro.place_rows('accounts', NULL, NULL, 's2', 's2,s3,s4')");
+      assertThatThrownBy(
+              () ->
+                  KeyReplacement.replaceKey(
+                      cluster.openSession(),
+                      "s3-1",
+                      Path.of(cluster.createConfig(3).tls().certificate())))
+          .hasMessageContaining("needs protocol version 9");
       cluster.stopNode(3);
       cluster.stopNode(4);
       CyclicBarrier start = new CyclicBarrier(2);

@@ -115,6 +115,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return peerHello;
   }
 
+  /** Returns whether this node has dialed {@code peer}, or has admitted it. */
+  boolean isWithPeer(NodeId peer) {
+    return link != null
+        ? link.peer.equals(peer)
+        : peerHello != null && peerHello.source().equals(peer);
+  }
+
   boolean hasRecentInputFromOtherProcess(Hello hello) {
     return peerHello != null
         && peerHello.source().equals(hello.source())

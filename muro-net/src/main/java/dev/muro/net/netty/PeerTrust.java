@@ -6,6 +6,8 @@ import dev.muro.common.Member;
 import dev.muro.common.NodeId;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509TrustManager;
@@ -13,11 +15,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which keys identify which members. The certificate authority certifies a founder's key
- * for its identifier, and the member record holds the key of a node that has joined. Thread-safe.
+ * for its identifier, and the member record holds the key of a node that has joined or replaced its
+ * key. Thread-safe.
  */
 final class PeerTrust implements X509TrustManager {
   private final X509TrustManager authority;
+
+  /** Those that the authority has signed. A handshake may have accepted a since replaced key. */
+  private final Set<Certification> certifications = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable ClusterTopology topology;
+
+  private record Certification(String subject, Bytes key) {
+    Certification(X509Certificate certificate) {
+      this(certificate.getSubjectX500Principal().getName(), TlsFiles.encodeKey(certificate));
+    }
+  }
 
   PeerTrust(X509TrustManager authority) {
     this.authority = authority;
@@ -41,12 +54,13 @@ final class PeerTrust implements X509TrustManager {
     if (expected.state().isRevoked()) {
       throw new SSLException("node " + expected.name() + " was removed from the cluster");
     }
-    // Keys never leave the record, so the handshake has checked any other key with the authority.
     Member owner = findKeyOwner(certificate);
     String subject = certificate.getSubjectX500Principal().getName();
     boolean isExpected =
         owner == null
-            ? expected.isFounder() && subject.equals(TlsFiles.formatSubject(expectedPeer))
+            ? expected.publicKey().isEmpty()
+                && subject.equals(TlsFiles.formatSubject(expectedPeer))
+                && certifications.contains(new Certification(certificate))
             : owner.id().equals(expectedPeer);
     if (!isExpected) {
       throw new SSLException(
@@ -57,7 +71,7 @@ final class PeerTrust implements X509TrustManager {
 
   private @Nullable Member findKeyOwner(X509Certificate certificate) {
     ClusterTopology members = topology;
-    Bytes key = Bytes.wrap(certificate.getPublicKey().getEncoded());
+    Bytes key = TlsFiles.encodeKey(certificate);
     return members == null
         ? null
         : members.getMembership().members().stream()
@@ -71,6 +85,7 @@ final class PeerTrust implements X509TrustManager {
       throws CertificateException {
     if (findKeyOwner(chain[0]) == null) {
       authority.checkClientTrusted(chain, authType);
+      certifications.add(new Certification(chain[0]));
     }
   }
 
@@ -79,6 +94,7 @@ final class PeerTrust implements X509TrustManager {
       throws CertificateException {
     if (findKeyOwner(chain[0]) == null) {
       authority.checkServerTrusted(chain, authType);
+      certifications.add(new Certification(chain[0]));
     }
   }
 

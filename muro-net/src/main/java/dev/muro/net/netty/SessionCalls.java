@@ -70,6 +70,15 @@ final class SessionCalls implements DirectCalls {
         });
   }
 
+  void closeConnections(NodeId peer) {
+    connections.forEach(
+        (route, connection) -> {
+          if (route.peer().equals(peer)) {
+            connection.close();
+          }
+        });
+  }
+
   void close() {
     connections.values().forEach(CallConnection::close);
   }

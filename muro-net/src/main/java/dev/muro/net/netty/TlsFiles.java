@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -29,6 +30,8 @@ import javax.net.ssl.X509TrustManager;
  * @param privateKey unencrypted PKCS #8
  */
 public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
+  private static final String FOUNDER_SUBJECT = "CN=node-[0-9]+";
+
   /** Returns the paths that {@link ClusterCertificates#generate} writes for {@code node}. */
   public static TlsFiles resolve(Path directory, NodeId node) {
     return new TlsFiles(
@@ -51,7 +54,28 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
 
   /** Returns whether the certificate has the subject of a founder. */
   public boolean isFounderCertificate() throws IOException {
-    return readOwnCertificate().getSubjectX500Principal().getName().matches("CN=node-[0-9]+");
+    return readOwnCertificate().getSubjectX500Principal().getName().matches(FOUNDER_SUBJECT);
+  }
+
+  /**
+   * Returns the key in {@code certificate}, which must not be that of another founder than {@code
+   * member}.
+   */
+  public static Bytes readMemberKey(Path certificate, NodeId member) throws IOException {
+    try {
+      X509Certificate parsed = readCertificates(certificate)[0];
+      String subject = parsed.getSubjectX500Principal().getName();
+      if (subject.matches(FOUNDER_SUBJECT) && !subject.equals(formatSubject(member))) {
+        throw new IOException(certificate + " is the certificate of another node, " + subject);
+      }
+      return encodeKey(parsed);
+    } catch (GeneralSecurityException e) {
+      throw new IOException(certificate + " is not a PEM certificate: " + e.getMessage(), e);
+    }
+  }
+
+  static Bytes encodeKey(X509Certificate certificate) {
+    return Bytes.wrap(certificate.getPublicKey().getEncoded());
   }
 
   private X509Certificate readOwnCertificate() throws IOException {

@@ -185,6 +185,39 @@ final class PeerAdmissionTest {
     waitUntil(() -> member.tryDeliverTo(first) && first.tryDeliverTo(member));
   }
 
+  /** The second node is dialed by the first, and dials the third. */
+  @Test
+  void replacedKeyOfAFounderIsRefusedAndItsNewOneAccepted() throws Exception {
+    TestProcess third = createProcess(3, MEMBERSHIP).start();
+    TestProcess second = createProcess(2, MEMBERSHIP).start(third);
+    TestProcess first = createProcess(1, MEMBERSHIP).start(second, third);
+    waitUntil(() -> first.tryDeliverTo(second) && second.tryDeliverTo(third));
+    TlsFiles files =
+        new TlsFiles(
+            directory.resolve("ca.crt"),
+            directory.resolve("new.crt"),
+            directory.resolve("new.key"));
+    ClusterCertificates.generateSelfSigned(files);
+    Membership replaced =
+        MEMBERSHIP.withKey(
+            MEMBERSHIP.getMember(second.id).name(),
+            TlsFiles.readMemberKey(files.certificate(), second.id));
+
+    third.updateMembership(replaced);
+    waitUntil(
+        () -> !first.transport.isReachable(second.id) && !third.transport.isReachable(second.id));
+    List.of(first, second, third).forEach(process -> process.received.clear());
+
+    assertNoDelivery(first, second);
+    assertNoDelivery(second, third);
+    second.stop();
+    TestProcess restarted = new TestProcess(2, MEMBERSHIP, files).start(third);
+    waitUntil(() -> restarted.tryDeliverTo(third));
+    first.stop();
+    TestProcess dialer = createProcess(1, replaced).start(restarted);
+    waitUntil(() -> dialer.tryDeliverTo(restarted));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void newMemberIsKnownBeforeAMessageNamesIt(boolean isConnectedBefore) throws Exception {

@@ -107,6 +107,7 @@ public final class MembershipService implements AutoCloseable {
         versions ->
             new MembershipStore(node)
                 .updateMembership((membership, _) -> membership.withActiveVersion(versions.max())));
+    KeyReplacement.registerOperations(operators, node, identity);
     new JoinHandler(node, config.tls().toFiles()).registerOperations(operators);
   }
 
@@ -228,13 +229,13 @@ public final class MembershipService implements AutoCloseable {
                 identity.getState().name().toLowerCase(Locale.ROOT)));
   }
 
-  /** Stores {@code membership}, and flushes if a member's state has changed. */
+  /** Stores {@code membership}, and flushes if a member's state or key has changed. */
   private void cacheMembership(Membership membership) {
     if (membership.getMember(identity.getNodeId()).state().isRevoked()) {
       retireNode();
       return;
     }
-    List<MemberState> previousStates = listStates(requireNonNull(identity.findMembership()));
+    List<?> previousStates = listStates(requireNonNull(identity.findMembership()));
     identity.cacheMembership(membership);
     if (!listStates(membership).equals(previousStates)) {
       executor.execute(identity::flush);
@@ -250,8 +251,10 @@ public final class MembershipService implements AutoCloseable {
     }
   }
 
-  private static List<MemberState> listStates(Membership membership) {
-    return membership.members().stream().map(Member::state).toList();
+  private static List<?> listStates(Membership membership) {
+    return membership.members().stream()
+        .map(member -> Map.entry(member.state(), member.publicKey()))
+        .toList();
   }
 
   /** Registers this node. The first reachable node also synchronizes the system group's record. */
