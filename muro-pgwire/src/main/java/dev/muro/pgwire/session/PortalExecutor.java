@@ -110,6 +110,10 @@ final class PortalExecutor {
     timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
   }
 
+  StatementTimer getTimer() {
+    return timer;
+  }
+
   /** Ends the deadline of the last statement. */
   void endStatement() {
     timer.endStatement();

@@ -248,6 +248,7 @@ public final class Session {
     isSkippingUntilSync = false;
     isEngineStep = false;
     executor.flushIfFull();
+    executor.getTimer().startStep(batch.getPosition());
     transactions.startStep();
     int outputBytes = writer.getBufferedBytes();
     try {
@@ -296,7 +297,7 @@ public final class Session {
         transactions.handleFailure(
             isCancelled
                 ? Objects.requireNonNull(cancellationCause)
-                : DeferredLockWaits.translateError(transactions, error),
+                : DeferredLockWaits.translateError(transactions, executor.getTimer(), error),
             !mayBeRefusedSavepoint(error));
     if (reported == null) {
       return;
