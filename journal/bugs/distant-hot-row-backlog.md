@@ -5,10 +5,22 @@
   answer was right.
 - **Cause:** An ordinary lock is held for the trips of the read and of the commit. Chained prepares avoid that: the same load as
   whole transactions, without faults, ended in time. That simulation has no allocator to move the leader back.
-- **State:** Open; it needs speed work.
-- **Test:** `DistantHotRowTest`, an expected failure.
+  Half of that time served nothing. The lock waited for the group's own replication and for its vote's trip to the gateway and back. And a waiter left the queue for a round trip
+  after each hold time, so a younger one got the lock and was wounded when the older returned.
+- **Fix:** The gateway sends the other groups' votes to the contended group, which appends the outcome behind its prepare. It first queries those groups, since a fresh read may
+  ignore a prepare whose vote only the gateway knows. A waiter from another site keeps its position between its attempts.
+- **Cost:** Two more messages per other participant, and one for the contended one, from protocol 9 on. A lock can idle for up to a round trip until its waiter asks again.
+- **Limit:** The lock is still held for one round trip and the other groups' votes, so faster arrivals queue, as they would for a client of PostgreSQL at that distance. The waiters are not
+  refused: the connections bound their number, and a lock wait has no limit but the client's timeouts.
+- **Test:** `DistantHotRowTest`.
 
-## Why seeds of `chainedPreparesSurviveFaults` fail
+| 125 transfers in 3 s from 80 ms away | Committed after 21 s |
+|---|---|
+| Before | Under 90 |
+| The votes, applied once the prepare is replicated | 100 |
+| Applied at once, and waiters keep their positions | All, after 19 s. Each holds the lock for 101 or 161 ms, by its payee's site. |
+
+## Why seeds of `chainedPreparesSurviveFaults` failed before that
 
 The scenario offers 42 transfers a second on one row, and its random layout changes can leave that row 80 ms from the clients. Even one round trip
 under the lock would allow only 12 a second.

@@ -530,6 +530,7 @@ final class StatementExecution {
     TableReader reader =
         new TableReader(plan.getCatalog(), source, node.hints())
             .reportRoundsTo(memory::recordInputBatch);
+    reader.replaceColumnLocks(plan.getColumnLocks());
     if (plan.overwritesRows()) {
       reader.acceptEmptyRows();
     }

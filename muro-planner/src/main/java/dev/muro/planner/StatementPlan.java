@@ -23,6 +23,7 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
+import dev.muro.table.read.ColumnLocks;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import java.util.BitSet;
@@ -64,6 +65,7 @@ public final class StatementPlan {
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
   private final @Nullable ReadProgram readProgram;
+  private final ColumnLocks columnLocks;
 
   StatementPlan(
       PlanningEnvironment environment,
@@ -108,6 +110,7 @@ public final class StatementPlan {
     }
     this.snapshotSpans = addKeySpaces(effects.stableReadSpans(), keySpaceIds);
     this.readSpans = addKeySpaces(effects.readSpans(), keySpaceIds);
+    this.columnLocks = chooseColumnLocks(effects, modifier, steps != null);
     this.readProgram =
         output == Output.ROWS
                 && physical.isShort()
@@ -125,6 +128,25 @@ public final class StatementPlan {
                 && !queryOutput.followsSettings()
             ? ShippablePlan.create(physical, catalog)
             : null;
+  }
+
+  private static ColumnLocks chooseColumnLocks(
+      FunctionEffects effects, @Nullable RowModifier modifier, boolean hasSteps) {
+    if (effects.hasLockingClause() || effects.sharesLocks()) {
+      return effects.sharesOnlyKeys()
+          ? new ColumnLocks(ColumnLocks.SharedScope.KEY_SHARE, Map.of())
+          : ColumnLocks.WHOLE_ROWS;
+    }
+    if (modifier == null || hasSteps) {
+      return hasSteps ? ColumnLocks.PROJECTIONS : ColumnLocks.WHOLE_ROWS;
+    }
+    return new ColumnLocks(
+        ColumnLocks.SharedScope.PROJECTION,
+        Map.of(modifier.getTable().id(), modifier.getAssignedFields()));
+  }
+
+  ColumnLocks getColumnLocks() {
+    return columnLocks;
   }
 
   Set<NodeId> getUnreachableNodes() {

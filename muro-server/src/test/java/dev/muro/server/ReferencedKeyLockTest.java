@@ -2,9 +2,9 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +13,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Locks on a row's key, which in PostgreSQL do not conflict with updates of other columns. */
 class ReferencedKeyLockTest extends ClusterTestBase {
+  /** A delta, a locked row and a locked scan. */
+  private static final List<String> BALANCE_UPDATES =
+      List.of(
+          "UPDATE wallets SET balance = balance + 1 WHERE id = 1",
+          "UPDATE wallets SET balance = balance + 1 WHERE id = 1 RETURNING *",
+          "UPDATE wallets SET balance = balance + 1");
+
   @BeforeEach
   void createTables() throws SQLException {
     executeSql(
@@ -34,10 +41,87 @@ class ReferencedKeyLockTest extends ClusterTestBase {
     runBesideUpdate(statement);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT number FROM wallets WHERE id = 1 FOR KEY SHARE",
+        "BEGIN; SELECT * FROM wallets WHERE number = 7 FOR KEY SHARE",
+        "BEGIN; SELECT * FROM wallets FOR KEY SHARE NOWAIT; INSERT INTO cards VALUES (1, 1)"
+      })
+  void keyShareDoesNotWaitForUpdateOfOtherColumn(String statement) throws SQLException {
+    runBesideUpdate(statement);
+  }
+
   @Test
-  @ExpectedFailure(bug = "key-lock-waits-for-update", message = "lock timeout")
-  void keyShareDoesNotWaitForUpdateOfOtherColumn() throws SQLException {
-    runBesideUpdate("SELECT number FROM wallets WHERE id = 1 FOR KEY SHARE");
+  void keyShareWaitsForARemovalOfItsKey() throws SQLException {
+    executeSql("SET lock_timeout = '100ms'");
+    try (Connection other = cluster.connect(0)) {
+      for (String removal :
+          List.of(
+              "DELETE FROM wallets", "UPDATE wallets SET number = 8", "TABLE wallets FOR UPDATE")) {
+        TestCluster.executeSql(other, "BEGIN", removal);
+        assertSqlState("55P03", "SELECT FROM wallets WHERE id = 1 FOR KEY SHARE");
+        TestCluster.executeSql(other, "ROLLBACK");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT number FROM wallets WHERE id = 1 FOR KEY SHARE",
+        "INSERT INTO cards SELECT number, id FROM wallets",
+        "INSERT INTO cards SELECT number, NULL FROM wallets WHERE id = 1",
+        "WITH c AS (INSERT INTO cards SELECT number, id FROM wallets RETURNING id) TABLE c"
+      })
+  void readerBlocksOnlyTheChangesOfItsColumns(String read) throws SQLException {
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(other, "BEGIN", read);
+
+      executeSql("SET lock_timeout = '5s'");
+      for (String update : BALANCE_UPDATES) {
+        executeSql(update, "BEGIN", update, "COMMIT");
+      }
+      executeSql("SET lock_timeout = '100ms'");
+      assertSqlState("55P03", "UPDATE wallets SET number = 8");
+      assertSqlState("55P03", "DELETE FROM wallets");
+
+      TestCluster.executeSql(other, "INSERT INTO logins VALUES (7)", "COMMIT");
+    }
+    assertThat(executeSql("SELECT balance FROM wallets")).containsExactly("106");
+  }
+
+  @Test
+  void copyOfAColumnBlocksItsUpdatesAlsoByATrigger() throws SQLException {
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(other, "BEGIN", "INSERT INTO cards SELECT balance, id FROM wallets");
+      executeSql("SET lock_timeout = '100ms'");
+      BALANCE_UPDATES.forEach(update -> assertSqlState("55P03", update));
+      assertSqlState("55P03", "INSERT INTO wallets VALUES (2, 8, 0)");
+      TestCluster.executeSql(other, "ROLLBACK");
+
+      executeSql(
+          "RESET lock_timeout",
+          "CREATE OR REPLACE FUNCTION charge_fee() RETURNS trigger LANGUAGE plpgsql"
+              + " AS $$ BEGIN NEW.balance := 0; RETURN NEW; END $$",
+          "CREATE TRIGGER fee BEFORE UPDATE ON wallets FOR EACH ROW EXECUTE FUNCTION charge_fee()");
+      TestCluster.executeSql(other, "BEGIN", "INSERT INTO cards SELECT balance, id FROM wallets");
+      executeSql("SET lock_timeout = '100ms'");
+      assertSqlState("55P03", "UPDATE wallets SET number = 8");
+    }
+  }
+
+  @Test
+  void insertWithManyParentsBlocksNoUpdateOfThem() throws SQLException {
+    executeSql("INSERT INTO wallets SELECT g, -g, 0 FROM generate_series(2, 5000) g");
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(
+          other, "BEGIN", "INSERT INTO cards SELECT g, g FROM generate_series(1, 5000) g");
+      executeSql("SET lock_timeout = '5s'", "UPDATE wallets SET balance = 1");
+      executeSql("SET lock_timeout = '100ms'");
+      assertSqlState("55P03", "DELETE FROM wallets WHERE id = 4000");
+      TestCluster.executeSql(other, "COMMIT");
+    }
   }
 
   @ParameterizedTest

@@ -4,7 +4,6 @@ import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -13,9 +12,6 @@ import org.junit.jupiter.api.Test;
 class DistantHotRowTest {
   /** A tenth of the transfers of {@code chainedPreparesSurviveFaults}, in a tenth of its time. */
   @Test
-  @ExpectedFailure(
-      bug = "distant-hot-row-backlog",
-      message = "committed transfers.*AtomicInteger\\([5-8]\\d\\)")
   void backlogOfLockingTransfersEnds() {
     BankFixture fixture = new BankFixture(1);
     AtomicInteger commitCount = new AtomicInteger();

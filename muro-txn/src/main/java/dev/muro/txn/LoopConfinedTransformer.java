@@ -40,6 +40,16 @@ record LoopConfinedTransformer(ValueTransformer delegate, EventLoop loop)
     return getCheckedDelegate().mayMatch(value, filter);
   }
 
+  @Override
+  public long findChangedFields(Bytes oldValue, Bytes newValue) {
+    return getCheckedDelegate().findChangedFields(oldValue, newValue);
+  }
+
+  @Override
+  public long findDeltaFields(Bytes delta) {
+    return getCheckedDelegate().findDeltaFields(delta);
+  }
+
   private ValueTransformer getCheckedDelegate() {
     Invariants.check(loop.isInLoop(), "the value transformer was called outside the node loop");
     return delegate;

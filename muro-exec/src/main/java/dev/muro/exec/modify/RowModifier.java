@@ -20,6 +20,7 @@ import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.write.TableWriter;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -215,6 +216,15 @@ public final class RowModifier {
   /** Returns whether it is an UPDATE that assigns a row-independent value to every column. */
   public boolean ignoresOldValues() {
     return ignoresOldValues;
+  }
+
+  /** Returns a {@link FieldLock} mask of the columns that it changes in the rows that it locks. */
+  public long getAssignedFields() {
+    return kind != Kind.UPDATE || changesPrimaryKey
+        ? FieldLock.ALL_FIELDS
+        : Arrays.stream(assignedColumns)
+            .mapToLong(FieldLock::toMask)
+            .reduce(0, (left, right) -> left | right);
   }
 
   public boolean changesPrimaryKey() {

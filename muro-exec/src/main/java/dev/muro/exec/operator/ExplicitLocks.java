@@ -10,6 +10,7 @@ import dev.muro.common.SqlState;
 import dev.muro.exec.operator.memory.TaskResource;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -61,10 +62,7 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
 
   TableReader createReader(LockWaitPolicy waitPolicy) {
     if (waitPolicy == LockWaitPolicy.NOWAIT) {
-      return readerFactory.apply(
-          LockingReader.of(
-              (requests, isExclusive) ->
-                  CompletableFuture.completedFuture(readWithoutWaiting(requests, isExclusive))));
+      return readerFactory.apply(new NoWaitReader());
     }
     ReadMode mode = new ReadMode.Unvalidated(requireSnapshot());
     return readerFactory.apply(
@@ -163,9 +161,26 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
         refusalListener);
   }
 
-  private List<ReadResult> readWithoutWaiting(List<ReadRequest> requests, boolean isExclusive) {
-    return awaitLocks(
-        statementReader.read(requests, isExclusive, ReadMode.NO_WAIT), false, refusalListener);
+  private final class NoWaitReader implements LockingReader {
+    @Override
+    public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+      return read(requests, false, ReadMode.NO_WAIT, FieldLock.WHOLE);
+    }
+
+    @Override
+    public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
+      return read(requests, true, ReadMode.NO_WAIT, FieldLock.WHOLE);
+    }
+
+    @Override
+    public CompletableFuture<List<ReadResult>> read(
+        List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
+      return CompletableFuture.completedFuture(
+          awaitLocks(
+              statementReader.read(requests, isExclusive, ReadMode.NO_WAIT, fields),
+              false,
+              refusalListener));
+    }
   }
 
   private static List<ReadResult> awaitLocks(

@@ -2,6 +2,7 @@ package dev.muro.sim.bank;
 
 import dev.muro.common.Bytes;
 import dev.muro.txn.api.Escrow;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.ValueTransformer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,20 @@ public final class AccountTransformer implements ValueTransformer {
   @Override
   public Bytes stripConditions(Bytes delta) {
     return delta;
+  }
+
+  @Override
+  public long findChangedFields(Bytes oldValue, Bytes newValue) {
+    BankKeys.Account before = BankKeys.Account.decode(oldValue);
+    BankKeys.Account after = BankKeys.Account.decode(newValue);
+    return (before.balance() == after.balance() ? 0 : FieldLock.toMask(0))
+        | (before.version() == after.version() ? 0 : FieldLock.toMask(1))
+        | (before.lastAmount() == after.lastAmount() ? 0 : FieldLock.toMask(2));
+  }
+
+  @Override
+  public long findDeltaFields(Bytes delta) {
+    return FieldLock.toMask(0) | FieldLock.toMask(1) | FieldLock.toMask(2);
   }
 
   /** A filter is the one balance that matches. */

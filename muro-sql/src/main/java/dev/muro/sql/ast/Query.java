@@ -37,9 +37,11 @@ public record Query(
   /**
    * FOR UPDATE or FOR SHARE.
    *
+   * @param sharesKey whether it is FOR KEY SHARE
    * @param tables the names after OF; empty means every table in FROM
    */
-  public record Locking(boolean exclusive, List<String> tables, LockWaitPolicy waitPolicy) {}
+  public record Locking(
+      boolean exclusive, boolean sharesKey, List<String> tables, LockWaitPolicy waitPolicy) {}
 
   /** The part of a query that produces rows. */
   public sealed interface Body {}

@@ -131,8 +131,8 @@ final class QueryParser {
 
   private Query.Locking parseLocking() {
     boolean exclusive = tokens.accept("update") || tokens.accept("no", "key", "update");
+    boolean sharesKey = !exclusive && tokens.accept("key");
     if (!exclusive) {
-      tokens.accept("key");
       tokens.expect("share");
     }
     List<String> tables =
@@ -143,7 +143,7 @@ final class QueryParser {
     } else if (tokens.accept("skip", "locked")) {
       waitPolicy = LockWaitPolicy.SKIP_LOCKED;
     }
-    return new Query.Locking(exclusive, tables, waitPolicy);
+    return new Query.Locking(exclusive, sharesKey, tables, waitPolicy);
   }
 
   private Query.Body parseUnion() {

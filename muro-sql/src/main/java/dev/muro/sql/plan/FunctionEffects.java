@@ -19,6 +19,7 @@ import java.util.Set;
  * @param catalogTables the tables of the system catalog that they or the statement may read
  * @param writesRows whether a routine may write or lock rows
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
+ * @param sharesOnlyKeys whether the statement has FOR KEY SHARE, and no FOR SHARE
  * @param hasLockingClause whether the statement itself has FOR UPDATE or FOR SHARE
  * @param acquiresAdvisoryLock whether the statement or a routine may acquire one
  * @param readsAfterLock whether a volatile routine may then read, which a snapshot cannot serve
@@ -34,6 +35,7 @@ public record FunctionEffects(
     boolean hasSideEffects,
     boolean writesRows,
     boolean sharesLocks,
+    boolean sharesOnlyKeys,
     boolean hasLockingClause,
     boolean acquiresAdvisoryLock,
     boolean readsAfterLock,
@@ -42,7 +44,7 @@ public record FunctionEffects(
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
       new FunctionEffects(
-          false, false, false, Set.of(), false, false, false, false, false, false, List.of(),
+          false, false, false, Set.of(), false, false, false, false, false, false, false, List.of(),
           List.of(), List.of());
 
   /** Returns whether a volatile routine may read the rows that the statement has written so far. */

@@ -5,10 +5,13 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.Escrow;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +69,47 @@ public final class RowTransformer implements ValueTransformer {
     RowOperation decoded = decodeOperation(filter);
     return value.isEmpty()
         || decoded.program().mayMatchRow(decoded.program().decodeRow(value), decoded.arguments());
+  }
+
+  @Override
+  public long findChangedFields(Bytes oldValue, Bytes newValue) {
+    if (oldValue.isEmpty() || newValue.isEmpty()) {
+      return FieldLock.ALL_FIELDS;
+    }
+    List<Bytes> oldColumns = splitColumns(oldValue);
+    List<Bytes> newColumns = splitColumns(newValue);
+    long fields = 0;
+    for (int index = 0; index < Math.max(oldColumns.size(), newColumns.size()); index++) {
+      if (!getColumn(oldColumns, index).equals(getColumn(newColumns, index))) {
+        fields |= FieldLock.toMask(index);
+      }
+    }
+    return fields;
+  }
+
+  private static List<Bytes> splitColumns(Bytes row) {
+    BytesReader reader = new BytesReader(row);
+    List<Bytes> columns = new ArrayList<>();
+    for (int count = RowCodec.readValueCount(reader); count > 0; count--) {
+      int start = reader.position();
+      RowCodec.skipValue(reader);
+      columns.add(row.slice(start, reader.position()));
+    }
+    return columns;
+  }
+
+  /** A stored row may end before the columns that were added later, which are NULL. */
+  private static Bytes getColumn(List<Bytes> columns, int index) {
+    return index < columns.size() ? columns.get(index) : RowCodec.encodeValue(null);
+  }
+
+  @Override
+  public long findDeltaFields(Bytes delta) {
+    long fields = 0;
+    for (RowDelta.Entry entry : RowDelta.readFrom(new BytesReader(delta)).entries()) {
+      fields |= FieldLock.toMask(entry.columnIndex());
+    }
+    return fields;
   }
 
   private RowOperation decodeOperation(Bytes operation) {

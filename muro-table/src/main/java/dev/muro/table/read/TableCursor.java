@@ -121,7 +121,7 @@ public final class TableCursor {
       unverified.appendRequests(requests);
     }
     List<ReadResult> results =
-        reader.readFirst(requests, scan.forUpdate(), Math.max(1, requestEnds[0]));
+        reader.readFirst(requests, scan.forUpdate(), scan, Math.max(1, requestEnds[0]));
     SortedMap<Integer, IndexRange> wrongRanges =
         unverified == null
             ? Collections.emptySortedMap()

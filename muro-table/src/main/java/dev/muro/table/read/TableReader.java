@@ -6,9 +6,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
 import dev.muro.common.Span;
-import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.table.IndexKeys;
 import dev.muro.table.OrphanPaths;
@@ -22,7 +20,6 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.LockingReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.KeyCodec;
@@ -71,7 +68,7 @@ public final class TableReader {
 
   private boolean acceptsEmptyRows;
   private boolean allowsOrphans;
-
+  private ColumnLocks columnLocks = ColumnLocks.WHOLE_ROWS;
   private LongConsumer roundListener = _ -> {};
 
   /** Creates a reader of the tables of {@code catalog}. */
@@ -95,6 +92,13 @@ public final class TableReader {
     allowsOrphans = true;
   }
 
+  /** Sets the locks of later rounds, and returns the earlier ones. */
+  public ColumnLocks replaceColumnLocks(ColumnLocks locks) {
+    ColumnLocks earlier = columnLocks;
+    columnLocks = locks;
+    return earlier;
+  }
+
   public boolean allowsOrphans() {
     return allowsOrphans;
   }
@@ -116,7 +120,6 @@ public final class TableReader {
 
   /** Opens a cursor over {@code ranges} of the scan's index. */
   public TableCursor seek(TableScan scan, List<IndexRange> ranges) {
-
     IndexDescriptor index = scan.index();
     TableDescriptor parent = findRestrictedParent(scan, ranges);
     HintedParents hintedParents = null;
@@ -270,7 +273,7 @@ public final class TableReader {
           entry ->
               requests.add(
                   new ReadRequest.Get(StorageKeys.createKey(scan.table().id(), entry.value()))));
-      for (ReadResult result : readFirst(requests, scan.forUpdate(), 1)) {
+      for (ReadResult result : readFirst(requests, scan.forUpdate(), scan, 1)) {
         rows.add(result.rows().isEmpty() ? null : scan.decodeRow(result.rows().getFirst()));
       }
       return rows;
@@ -295,7 +298,10 @@ public final class TableReader {
           });
       List<ReadResult> fetched =
           readFirst(
-              requests, scan.forUpdate(), Math.max(1, endsByPosition.values().iterator().next()));
+              requests,
+              scan.forUpdate(),
+              scan,
+              Math.max(1, endsByPosition.values().iterator().next()));
       endsByPosition.forEach(
           (position, end) -> {
             if (end > fetched.size()) {
@@ -332,7 +338,7 @@ public final class TableReader {
         orderedKeys.stream().<ReadRequest>map(ReadRequest.Get::new).toList();
     int index = 0;
     while (index < requests.size()) {
-      for (ReadResult result : readFirst(requests.subList(index, requests.size()), true, 1)) {
+      for (ReadResult result : readFirst(requests.subList(index, requests.size()), true, null, 1)) {
         Bytes key = orderedKeys.get(index++);
         result.rows().forEach(entry -> visitor.accept(key, entry.value()));
       }
@@ -340,18 +346,19 @@ public final class TableReader {
   }
 
   public List<ReadResult> read(List<ReadRequest> requests, boolean forUpdate) {
-    return readFirst(requests, forUpdate, requests.size());
+    return readFirst(requests, forUpdate, null, requests.size());
   }
 
   /** Returns the results of the first {@code requests}, as many as one round has room for. */
-  private List<ReadResult> readRound(List<ReadRequest> requests, boolean forUpdate) {
+  private List<ReadResult> readRound(
+      List<ReadRequest> requests, boolean forUpdate, @Nullable TableScan scan) {
     List<ReadRequest> limited = requests;
     if (requests.size() > 1) {
       limited = new ArrayList<>(requests.subList(0, getRoundSize(requests.size())));
       limited.replaceAll(request -> request.limitPointRead(maxPointBytes));
     }
     List<ReadResult> results =
-        Futures.await(forUpdate ? getLockingSource().readForUpdate(limited) : source.read(limited));
+        Futures.await(columnLocks.readRound(source, limited, forUpdate, scan));
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).resumeSpan() != null
           && limited.get(index) instanceof ReadRequest.Get) {
@@ -371,7 +378,8 @@ public final class TableReader {
    * Returns the results of the first {@code requests}: at least {@code minCount}, and all unless
    * the rows are wide.
    */
-  List<ReadResult> readFirst(List<ReadRequest> requests, boolean forUpdate, int minCount) {
+  List<ReadResult> readFirst(
+      List<ReadRequest> requests, boolean forUpdate, @Nullable TableScan scan, int minCount) {
     List<ReadResult> results = new ArrayList<>(requests.size());
     long roundBytes = 0;
     boolean hasEmptyRow = false;
@@ -381,7 +389,8 @@ public final class TableReader {
       for (ReadResult result :
           readRound(
               results.isEmpty() ? requests : requests.subList(results.size(), requests.size()),
-              forUpdate)) {
+              forUpdate,
+              scan)) {
         results.add(result);
         rowCount += result.rows().size();
         for (KeyValue row : result.rows()) {
@@ -438,14 +447,6 @@ public final class TableReader {
       addPending(scan.index(), entry.getKey(), entry.getValue(), suffixes.get(position++), pending);
     }
     return pending;
-  }
-
-  private LockingReader getLockingSource() {
-    if (source instanceof LockingReader locking) {
-      return locking;
-    }
-    throw new MuroException(
-        SqlState.READ_ONLY_SQL_TRANSACTION, "cannot lock rows in a read-only transaction");
   }
 
   public KeyHints getHints() {

@@ -17,6 +17,7 @@ import dev.muro.common.Span;
 import dev.muro.table.IndexExpressions;
 import dev.muro.table.IndexKeys;
 import dev.muro.table.OrphanPaths;
+import dev.muro.table.read.ColumnLocks;
 import dev.muro.table.read.IndexRange;
 import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
@@ -214,7 +215,7 @@ public final class ConstraintChecker {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
     List<List<Object>> keys = selectKeys(rows, key.columns());
     List<Bytes> suffixes = new ArrayList<>();
-    for (Bytes suffix : reader.findSuffixes(target, key.referencedColumns(), keys)) {
+    for (Bytes suffix : findReferencedSuffixes(target, key, keys)) {
       if (suffix == null && !allowsOrphans) {
         throw violations.createMissingKeyViolation(
             table, key, selectRowsWithKey(rows, key.columns()).get(suffixes.size()));
@@ -225,6 +226,17 @@ public final class ConstraintChecker {
               : OrphanPaths.encodeSuffix(catalog, target, keys.get(suffixes.size())));
     }
     return suffixes;
+  }
+
+  /** Locks only the referenced keys, so that updates of other columns do not wait. */
+  private List<@Nullable Bytes> findReferencedSuffixes(
+      TableDescriptor target, ForeignKey key, List<List<Object>> keys) {
+    ColumnLocks earlier = reader.replaceColumnLocks(ColumnLocks.PROJECTIONS);
+    try {
+      return reader.findSuffixes(target, key.referencedColumns(), keys);
+    } finally {
+      reader.replaceColumnLocks(earlier);
+    }
   }
 
   /**

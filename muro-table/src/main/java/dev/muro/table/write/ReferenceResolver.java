@@ -45,7 +45,6 @@ record ReferenceResolver(
       predictedKeys.forEach(transaction::requirePresent);
     } else if (predictedKeys == null || !Futures.await(transaction.lockPresence(predictedKeys))) {
       List<Bytes> indexed = readIndexEntries(key, rows);
-      // The checker share-locks the values of the referenced rows, and so waits for their updates.
       return indexed != null ? indexed : checker.resolveReferences(table, key, rows);
     }
     List<Bytes> suffixes = new ArrayList<>(predictedKeys);

@@ -16,6 +16,14 @@ public record ExplicitLockReader(LockingReader source, boolean sharesLocks)
   }
 
   @Override
+  public CompletableFuture<List<ReadResult>> read(
+      List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
+    return isExclusive
+        ? readForUpdate(requests)
+        : source.read(requests, false, sharesLocks ? ReadMode.EXPLICIT : ReadMode.DEFAULT, fields);
+  }
+
+  @Override
   public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
     return source.read(requests, true, ReadMode.EXPLICIT);
   }

@@ -15,6 +15,12 @@ public interface LockingReader extends KvReader {
     return isExclusive ? readForUpdate(requests) : read(requests);
   }
 
+  /** As above. A reader may ignore {@code fields}, and lock whole values. */
+  default CompletableFuture<List<ReadResult>> read(
+      List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
+    return read(requests, isExclusive, mode);
+  }
+
   /**
    * Returns a reader that passes its requests, and whether they are exclusive, to {@code source}.
    */

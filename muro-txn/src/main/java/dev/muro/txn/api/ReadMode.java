@@ -5,6 +5,7 @@ public sealed interface ReadMode {
   ReadMode DEFAULT = new Default();
   ReadMode EXPLICIT = new Explicit();
   ReadMode NO_WAIT = new NoWait();
+  ReadMode EXCLUSION = new Exclusion();
 
   /** Follows the transaction's {@link ReadPolicy}. */
   record Default() implements ReadMode {}
@@ -18,6 +19,12 @@ public sealed interface ReadMode {
 
   /** Like {@link Explicit}, but fails with 55P03 instead of waiting. */
   record NoWait() implements ReadMode {}
+
+  /**
+   * Reads nothing, for {@link KvTransaction#lockSpans}. It waits until no other transaction has an
+   * {@link Explicit} lock there. New ones then wait for this transaction, unless they wound it.
+   */
+  record Exclusion() implements ReadMode {}
 
   /** Reads {@code snapshot}. Nothing is locked, and the commit does not validate the reads. */
   record Unvalidated(KvSnapshot snapshot) implements ReadMode {}

@@ -23,6 +23,16 @@ public interface ValueTransformer {
     return true;
   }
 
+  /** Returns a {@link FieldLock} mask that has every field in which the two values differ. */
+  default long findChangedFields(Bytes oldValue, Bytes newValue) {
+    return FieldLock.ALL_FIELDS;
+  }
+
+  /** Returns a {@link FieldLock} mask that has every field that {@code delta} can change. */
+  default long findDeltaFields(Bytes delta) {
+    return FieldLock.ALL_FIELDS;
+  }
+
   /** Returns an escrow without pending deltas. */
   Escrow createEscrow();
 

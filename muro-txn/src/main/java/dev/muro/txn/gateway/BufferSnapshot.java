@@ -1,6 +1,7 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Span;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -19,7 +20,14 @@ record BufferSnapshot(Transaction transaction, WriteBuffer buffer, HiddenWrites 
   @Override
   public CompletableFuture<List<ReadResult>> read(
       List<ReadRequest> requests, boolean isExclusive, ReadMode mode) {
-    return transaction.startRead(requests, isExclusive, mode, hidden);
+    return read(requests, isExclusive, mode, FieldLock.WHOLE);
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> read(
+      List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
+    return transaction.startRead(
+        new ReadRound(List.copyOf(requests), isExclusive, mode, fields), hidden);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.muro.txn.gateway;
 import dev.muro.common.GroupId;
 import dev.muro.common.UndecidedCommitException;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
@@ -12,6 +13,7 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.state.SortedWrites;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +45,7 @@ final class CommitAttempt {
   private long commitTimestamp;
   private int pendingCount;
   private @Nullable GroupId unknownGroup;
+  private @Nullable GroupId contendedGroup;
   private boolean finished;
   private boolean cancelled;
   private BiConsumer<GroupId, Response> listener = (group, outcome) -> {};
@@ -95,6 +98,17 @@ final class CommitAttempt {
   /** Returns whether one request decides the attempt, without a prepare. */
   boolean isSingleEntry() {
     return participants.isEmpty() && parts.size() == 1;
+  }
+
+  /** Makes {@code group} learn the other votes early, if it is a participant in another site. */
+  void setContendedGroup(@Nullable GroupId group) {
+    GroupRoute route = group == null ? null : gateway.node().getLayout().findGroup(group);
+    if (route != null
+        && participants.contains(group)
+        && staged.isEmpty()
+        && !gateway.node().isInSameSite(route.leader())) {
+      contendedGroup = group;
+    }
   }
 
   Set<GroupId> getGroups() {
@@ -232,6 +246,12 @@ final class CommitAttempt {
       }
     }
     if (--pendingCount > 0) {
+      if (contendedGroup != null
+          && pendingCount == 1
+          && voteNanos.size() == participants.size() - 1
+          && !voteNanos.containsKey(contendedGroup)) {
+        reportVotes(contendedGroup);
+      }
       return;
     }
     if (unknownGroup == null) {
@@ -240,6 +260,31 @@ final class CommitAttempt {
       // The participants recover the commit once this gateway no longer reports it as running.
       finished = true;
       listener.accept(unknownGroup, new Response.Unknown());
+    }
+  }
+
+  /**
+   * Sends the votes to {@code last}, which has not answered yet. The queries come first, since a
+   * fresh read may ignore a prepare whose vote only its gateway knows.
+   */
+  private void reportVotes(GroupId last) {
+    Request.ReportVotes report = new Request.ReportVotes(last, id, commitTimestamp);
+    Set<GroupId> unqueriedGroups = new LinkedHashSet<>(participants);
+    unqueriedGroups.remove(last);
+    for (GroupId group : List.copyOf(unqueriedGroups)) {
+      gateway
+          .caller()
+          .callGroup(
+              new Request.QueryOutcome(group, id),
+              options,
+              answer -> {
+                if (answer instanceof Response.Prepared
+                    && unqueriedGroups.remove(group)
+                    && unqueriedGroups.isEmpty()
+                    && !finished) {
+                  gateway.caller().notifyLeader(report);
+                }
+              });
     }
   }
 

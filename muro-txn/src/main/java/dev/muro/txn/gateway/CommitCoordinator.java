@@ -13,6 +13,7 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CommitWindows;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,9 @@ final class CommitCoordinator {
    * commit that is blocked more often locks all its groups, so that it ends.
    */
   private static final int MAX_DELTA_BLOCKED_COUNT = 3;
+
+  /** Up to this size, a request for locks has the values, which show the fields that change. */
+  private static final int MAX_LOCKING_BYTES = 64 << 10;
 
   private static final long REFUSAL_DELAY_NANOS = 2 * Timeouts.HOLD_NANOS;
 
@@ -191,11 +195,12 @@ final class CommitCoordinator {
 
   private void enterLocking(CommitPart locked) {
     state = new Locking();
+    boolean sendsValues = SortedWrites.computeSizeBytes(locked.writes()) <= MAX_LOCKING_BYTES;
     List<Write> keys =
         locked.writes().stream()
             .map(
                 write ->
-                    write.isDelta() || write.value() == null
+                    sendsValues || write.isDelta() || write.value() == null
                         ? write
                         : new Write(write.key(), Bytes.EMPTY))
             .toList();
@@ -268,6 +273,7 @@ final class CommitCoordinator {
             parts,
             maxTimestamp,
             staged);
+    attempt.setContendedGroup(readSet.findContendedGroup());
     state = new Voting(attempt);
     votingStartNanos = gateway.node().getMonotonicNanos();
     attempt.start(

@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,11 +15,8 @@ final class EarlyReads {
   /** Each round costs one replay. */
   private static final int MAX_ROUND_COUNT = 4;
 
-  /** The arguments of one read. */
-  record Round(List<ReadRequest> requests, boolean exclusive) {}
-
   /** Shared by all attempts of the transaction. */
-  private final List<Round> rounds;
+  private final List<ReadRound> rounds;
 
   private final List<List<ReadResult>> results = new ArrayList<>(0);
 
@@ -29,12 +25,13 @@ final class EarlyReads {
   }
 
   /** Makes the next attempt begin with {@code round}. Returns false if there are too many. */
-  boolean addRound(Round round) {
+  boolean addRound(ReadRound round) {
     return rounds.size() < MAX_ROUND_COUNT && rounds.add(round);
   }
 
   /** Completes once {@code reader} has read all rounds. */
-  CompletableFuture<Void> readRounds(Function<Round, CompletableFuture<List<ReadResult>>> reader) {
+  CompletableFuture<Void> readRounds(
+      Function<ReadRound, CompletableFuture<List<ReadResult>>> reader) {
     return results.size() == rounds.size()
         ? CompletableFuture.completedFuture(null)
         : reader
@@ -44,7 +41,7 @@ final class EarlyReads {
   }
 
   /** Returns the results of {@code round}, or null if it was not read early. */
-  @Nullable List<ReadResult> findResults(Round round) {
+  @Nullable List<ReadResult> findResults(ReadRound round) {
     int index = rounds.indexOf(round);
     return index < 0 ? null : results.get(index);
   }

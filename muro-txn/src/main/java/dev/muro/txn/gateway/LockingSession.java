@@ -11,6 +11,7 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.PrivateScope;
@@ -100,22 +101,27 @@ final class LockingSession {
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
-    return read(requests, exclusive, ReadMode.DEFAULT);
+    return read(new ReadRound(requests, exclusive, ReadMode.DEFAULT));
   }
 
-  CompletableFuture<List<ReadResult>> read(
-      List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
+  CompletableFuture<List<ReadResult>> read(ReadRound round) {
+    if (round.mode() instanceof ReadMode.Exclusion) {
+      List<Span> spans = LateGroups.toSpans(KeyRange.ofReads(round.requests()));
+      return enqueueRead(
+              () -> new LockExclusion(gateway, owner, watchRunningRead()).excludeLocks(spans))
+          .thenApply(_ -> List.of());
+    }
     if (!checksOnly) {
       reservations.recordRead();
     }
     return enqueueRead(
         () ->
-            readRound(requests, exclusive, mode)
+            readRound(round)
                 .thenApply(
                     results -> {
-                      readSet.recordScanSizes(requests, results);
+                      readSet.recordScanSizes(round.requests(), results);
                       conditions.recordRead(readSet.getNewestTimestamp());
-                      getRecorder().recordRound(requests, results);
+                      getRecorder().recordRound(round.requests(), results);
                       return results;
                     }));
   }
@@ -390,29 +396,30 @@ final class LockingSession {
             requireNonNull(readSet.findSpeculativeRead()).range().start()));
   }
 
-  private CompletableFuture<List<ReadResult>> readRound(
-      List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
+  private CompletableFuture<List<ReadResult>> readRound(ReadRound round) {
+    List<ReadRequest> requests = round.requests();
+    ReadMode mode = round.mode();
     PrivateScope scope = getPrivateScope();
     if (scope.isOpen()
         && KeyRange.ofReads(requests).stream()
             .anyMatch(each -> scope.isSnapshotKey(each.start()))) {
-      if (!exclusive && mode instanceof ReadMode.Default) {
+      if (!round.exclusive() && mode instanceof ReadMode.Default) {
         return snapshot.read(requests);
       }
       scope.close();
     }
     if (mode instanceof ReadMode.NoWait) {
       return ReadFanOut.readAll(
-          gateway.node(), requests, (route, reads, _) -> readGroup(route, reads, exclusive, mode));
+          gateway.node(),
+          requests,
+          (route, reads, _) -> readGroup(route, round.withRequests(reads)));
     }
-    return speculates
-        ? readSpeculatively(new EarlyReads.Round(requests, exclusive))
-        : startRead(requests, exclusive, mode);
+    return speculates ? readSpeculatively(round.withMode(ReadMode.DEFAULT)) : startRead(round);
   }
 
-  private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round round) {
+  private CompletableFuture<List<ReadResult>> readSpeculatively(ReadRound round) {
     return earlyReads
-        .readRounds(early -> startRead(early.requests(), early.exclusive(), ReadMode.DEFAULT))
+        .readRounds(this::startRead)
         .thenCompose(
             _ -> {
               List<ReadResult> results = earlyReads.findResults(round);
@@ -424,14 +431,14 @@ final class LockingSession {
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access: a remote read must precede the lock of a contended row");
               }
-              return startRead(round.requests(), round.exclusive(), ReadMode.DEFAULT);
+              return startRead(round);
             });
   }
 
   /**
    * Returns whether {@code round} needs another site while the transaction holds a contended row.
    */
-  private boolean wouldStallChain(EarlyReads.Round round) {
+  private boolean wouldStallChain(ReadRound round) {
 
     NodeServices node = gateway.node();
     LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
@@ -472,8 +479,8 @@ final class LockingSession {
     return isOnlyLock ? Request.LockedRead.Mode.FIRST_CHAINED : Request.LockedRead.Mode.CHAINED;
   }
 
-  private CompletableFuture<List<ReadResult>> startRead(
-      List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
+  private CompletableFuture<List<ReadResult>> startRead(ReadRound round) {
+    List<ReadRequest> requests = round.requests();
     if (policy == ReadPolicy.SNAPSHOT) {
       return snapshot.read(requests);
     }
@@ -482,55 +489,60 @@ final class LockingSession {
         gateway.node(),
         requests,
         (route, reads, _) ->
-            usesLeases && !exclusive
-                ? readUnderLease(route, reads)
-                : readGroup(route, reads, exclusive, mode));
+            usesLeases && !round.exclusive()
+                ? readUnderLease(route, round.withRequests(reads).withMode(ReadMode.DEFAULT))
+                : readGroup(route, round.withRequests(reads)));
   }
 
-  /** Reads at a lease holder in this site if that can serve {@code reads}, and else with locks. */
-  private CompletableFuture<List<ReadResult>> readUnderLease(
-      GroupRoute route, List<ReadRequest> reads) {
+  /** Reads at a lease holder in this site if that can serve {@code round}, and else with locks. */
+  private CompletableFuture<List<ReadResult>> readUnderLease(GroupRoute route, ReadRound round) {
+    List<ReadRequest> reads = round.requests();
     LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
     NodeId holder = leased.findHolder(route);
     if (holder == null || readSet.hasManyReads()) {
-      return readGroup(route, reads, false, ReadMode.DEFAULT);
+      return readGroup(route, round);
     }
     return leased
         .readRows(holder, route.getGroupId(), reads)
         .thenCompose(
             rows -> {
               if (rows.isEmpty()) {
-                return readGroup(route, reads, false, ReadMode.DEFAULT);
+                return readGroup(route, round);
               }
               readSet.recordRows(ReadSet.listReadRanges(reads, rows.get().results()), rows.get());
               return CompletableFuture.completedFuture(rows.get().results());
             });
   }
 
-  private CompletableFuture<List<ReadResult>> readGroup(
-      GroupRoute route, List<ReadRequest> reads, boolean exclusive, ReadMode mode) {
+  private CompletableFuture<List<ReadResult>> readGroup(GroupRoute route, ReadRound round) {
     BooleanSupplier isUnnecessary = watchRunningRead();
     if (isUnnecessary.getAsBoolean()) {
       return CompletableFuture.failedFuture(createCancellation());
     }
     GroupId group = route.getGroupId();
-    boolean mayWait = !(mode instanceof ReadMode.NoWait);
-    List<Span> coveringSpans = readSet.chooseCoveringSpans(route.descriptor(), reads);
+    boolean mayWait = !(round.mode() instanceof ReadMode.NoWait);
+    List<Span> coveringSpans = readSet.chooseCoveringSpans(route.descriptor(), round.requests());
+    FieldLock fields =
+        readSet.isNearlyFull() || !gateway.node().isVersionActive(9)
+            ? FieldLock.WHOLE
+            : round.fields();
     owner.getLockedGroups().add(group);
     Request.LockedRead request =
         new Request.LockedRead(
             group,
             owner.getSchemaVersion(),
             mayWait ? owner.getContender() : owner.getContender().withoutWaiting(),
-            chooseMode(reads, exclusive, mode),
-            reads,
+            chooseMode(round.requests(), round.exclusive(), round.mode()),
+            round.requests(),
             coveringSpans);
     long sentNanos = gateway.node().getMonotonicNanos();
     if (request.mode().isExplicit()) {
       deadlocks.setDeadlockListener(this::handleDeadlock);
     }
     return gateway
-        .callGroup(request, CallOptions.DEFAULT.withCancellation(isUnnecessary))
+        .callGroup(
+            fields.equals(FieldLock.WHOLE) ? request : new Request.FieldRead(request, fields),
+            CallOptions.DEFAULT.withCancellation(isUnnecessary))
         .thenApply(
             response -> {
               if (isUnnecessary.getAsBoolean()) {
@@ -539,12 +551,12 @@ final class LockingSession {
               return switch (response) {
                 case Response.LockedRows rows -> {
                   int firstIndex = readSet.getReadCount();
-                  readSet.recordLockedRead(request, rows);
+                  readSet.recordLockedRead(request, fields, rows);
                   if (request.mode().isExplicit()) {
                     explicitLocks.recordGrant(
                         request, rows, sentNanos, firstIndex, readSet.getReadCount());
                   }
-                  holdsContendedLock |= rows.contended();
+                  holdsContendedLock |= rows.contended() && request.mode().isChained();
                   yield rows.results();
                 }
                 case Response.WrongGroup _ -> List.of();

@@ -1,11 +1,13 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.PrivateScope;
@@ -15,6 +17,7 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.ReadFilter;
 import dev.muro.txn.protocol.ReadStamp;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -48,6 +51,10 @@ final class ReadSet {
 
   /** What a read depends on: the values of {@code range} that pass {@code filter}, or all. */
   record ReadRange(KeyRange range, @Nullable Bytes filter) {
+    ReadRange withFields(long fields) {
+      return new ReadRange(range, new ReadFilter(fields, filter).encode());
+    }
+
     long computeSizeBytes() {
       return ReadSet.computeSizeBytes(range) + (filter == null ? 0 : filter.length());
     }
@@ -66,6 +73,7 @@ final class ReadSet {
   /** The same without the reads of the snapshot. */
   private volatile boolean confirmedInPrivateScope = true;
 
+  private @Nullable GroupId contendedGroup;
   private volatile int readCount;
   private long sizeBytes;
   private long scannedBytes;
@@ -151,7 +159,8 @@ final class ReadSet {
     return isNearlyFull() || reads.size() >= gateway.spillArea().getLimits().keyLockCount();
   }
 
-  private boolean isNearlyFull() {
+  /** Returns whether one entry must stand for all further reads of a key space. */
+  boolean isNearlyFull() {
     return sizeBytes > MAX_SIZE_BYTES - RESERVE_BYTES;
   }
 
@@ -196,6 +205,11 @@ final class ReadSet {
     return speculativeRead;
   }
 
+  /** Returns the last group in which others waited for a lock that lasts until the outcome. */
+  @Nullable GroupId findContendedGroup() {
+    return contendedGroup;
+  }
+
   /** Returns the lowest timestamp at which the reads can be one snapshot. */
   long getNewestTimestamp() {
     return validity.getNewestTimestamp();
@@ -236,7 +250,10 @@ final class ReadSet {
     recordSnapshotRead(ranges, timestamp);
   }
 
-  void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
+  void recordLockedRead(Request.LockedRead request, FieldLock lock, Response.LockedRows rows) {
+    if (rows.contended() && !request.mode().isChained()) {
+      contendedGroup = request.group();
+    }
     int firstIndex = reads.size();
     boolean isEscalated = isNearlyFull();
     // A read of an unreplicated write needs its own entry, since that write can be lost.
@@ -245,12 +262,17 @@ final class ReadSet {
             .filter(
                 span -> rows.stamp().dependencyIndex() != 0 || !escalatedIndexes.containsKey(span))
             .toList();
-    recordRows(
+    List<ReadRange> ranges =
         request.coveringSpans().isEmpty()
             ? listReadRanges(request.reads(), rows.results())
-            : newSpans.stream().map(span -> new ReadRange(KeyRange.ofSpan(span), null)).toList(),
+            : newSpans.stream().map(span -> new ReadRange(KeyRange.ofSpan(span), null)).toList();
+    boolean isWhole = request.mode().isExclusive() || lock.fields() == FieldLock.ALL_FIELDS;
+    recordRows(
+        isWhole ? ranges : ranges.stream().map(range -> range.withFields(lock.fields())).toList(),
         rows);
-    for (int index = 0; isEscalated && index < newSpans.size(); index++) {
+    for (int index = 0;
+        isEscalated && lock.equals(FieldLock.WHOLE) && index < newSpans.size();
+        index++) {
       escalatedIndexes.putIfAbsent(newSpans.get(index), firstIndex + index);
     }
     if (request.mode().isExclusive()) {

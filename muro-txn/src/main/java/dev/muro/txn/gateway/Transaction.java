@@ -12,6 +12,7 @@ import dev.muro.replica.Layout;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.DeltaDeclinedException;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
@@ -87,18 +88,24 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-    return startRead(requests, false, ReadMode.DEFAULT, null);
+    return read(requests, false, ReadMode.DEFAULT);
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> read(
       List<ReadRequest> requests, boolean isExclusive, ReadMode mode) {
-    return startRead(requests, isExclusive, mode, null);
+    return read(requests, isExclusive, mode, FieldLock.WHOLE);
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> read(
+      List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
+    return startRead(new ReadRound(List.copyOf(requests), isExclusive, mode, fields), null);
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
-    return startRead(requests, true, ReadMode.DEFAULT, null);
+    return read(requests, true, ReadMode.DEFAULT);
   }
 
   @Override
@@ -106,7 +113,7 @@ final class Transaction implements KvTransaction {
       List<ReadRequest> scans, boolean isExclusive, ReadMode mode) {
     started = true;
     checkNotEnded();
-    return submitRead(() -> session.read(scans, isExclusive, mode));
+    return submitRead(() -> session.read(new ReadRound(scans, isExclusive, mode)));
   }
 
   @Override
@@ -119,10 +126,9 @@ final class Transaction implements KvTransaction {
     Futures.await(submitRead(session::yieldLocks));
   }
 
-  CompletableFuture<List<ReadResult>> startRead(
-      List<ReadRequest> requests, boolean exclusive, ReadMode mode, @Nullable HiddenWrites hidden) {
-    buffer.reserveReads(requests.size());
-    return readThroughBuffer(requests, exclusive, mode, hidden);
+  CompletableFuture<List<ReadResult>> startRead(ReadRound read, @Nullable HiddenWrites hidden) {
+    buffer.reserveReads(read.requests().size());
+    return readThroughBuffer(read, hidden);
   }
 
   @Override
@@ -541,34 +547,31 @@ final class Transaction implements KvTransaction {
   }
 
   private CompletableFuture<List<ReadResult>> readThroughBuffer(
-      List<ReadRequest> requests, boolean exclusive, ReadMode mode, @Nullable HiddenWrites hidden) {
+      ReadRound read, @Nullable HiddenWrites hidden) {
     started = true;
     if (ended.get()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-    List<ReadRequest> all = List.copyOf(requests);
-    List<Bytes> transformedKeys = buffer.listTransformedKeys(all);
+    List<Bytes> transformedKeys = buffer.listTransformedKeys(read.requests());
     if (!transformedKeys.isEmpty()) {
       return submitRead(
-          () ->
-              applyOperations(transformedKeys)
-                  .thenCompose(_ -> readThroughBuffer(all, exclusive, mode, hidden)));
+          () -> applyOperations(transformedKeys).thenCompose(_ -> readThroughBuffer(read, hidden)));
     }
-    BufferedRound round = new BufferedRound(all, buffer, hidden);
-    if (session.takesExplicitLocks(mode)) {
+    BufferedRound round = new BufferedRound(read.requests(), buffer, hidden);
+    if (session.takesExplicitLocks(read.mode())) {
       round.lockOwnKeys();
     }
     List<ReadRequest> remote = round.getRemoteRequests();
     if (remote.isEmpty()) {
       return CompletableFuture.completedFuture(round.mergeResults(List.of()));
     }
-    if (mode instanceof ReadMode.Unvalidated(KvSnapshot snapshot)) {
+    if (read.mode() instanceof ReadMode.Unvalidated(KvSnapshot snapshot)) {
       return snapshot.read(remote).thenApply(round::mergeResults);
     }
     return submitRead(
         () ->
             session
-                .read(remote, exclusive, mode)
+                .read(read.withRequests(remote))
                 .thenApply(
                     results -> {
                       buffer.getValueSizes().recordResults(results);

@@ -1,13 +1,26 @@
 package dev.muro.txn.lock;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.StagedSpan;
 
 /**
  * A lock on a key or span. A span is not locked in the modes {@code PRESENCE} and {@code DELTA}.
+ *
+ * @param fields a {@link FieldLock} mask of what is read or changed. Two writers conflict whatever
+ *     their fields
  */
-public record Lock(KeyRange range, LockMode mode) {
+public record Lock(KeyRange range, LockMode mode, long fields) {
+  /** Creates a lock on whole values. */
+  public Lock(KeyRange range, LockMode mode) {
+    this(range, mode, FieldLock.ALL_FIELDS);
+  }
+
+  public Lock withFields(long newFields) {
+    return newFields == fields ? this : new Lock(range, mode, newFields);
+  }
+
   public static Lock ofStagedSpan(StagedSpan staged) {
     return new Lock(staged.toRange(), staged.hasDeletions() ? LockMode.DELETE : LockMode.WRITE);
   }
@@ -17,6 +30,13 @@ public record Lock(KeyRange range, LockMode mode) {
   }
 
   boolean conflictsWith(Lock other) {
-    return mode.conflictsWith(other.mode) && range.overlaps(other.range);
+    return conflictsWith(other.mode, other.fields) && range.overlaps(other.range);
+  }
+
+  /** Returns whether it conflicts with a lock on the same key. */
+  boolean conflictsWith(LockMode otherMode, long otherFields) {
+    return mode.conflictsWith(otherMode)
+        && (!(mode.isShared() || otherMode.isShared())
+            || FieldLock.intersects(fields, otherFields));
   }
 }

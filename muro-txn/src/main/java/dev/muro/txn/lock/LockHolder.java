@@ -19,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction's state in one {@link LockTable}. */
 public final class LockHolder {
+  /** The locks that a request conflicts with. */
+  enum RequestKind {
+    ORDINARY,
+    /** Also waits for exclusions. */
+    EXPLICIT,
+    /** Waits only for explicit locks. */
+    EXCLUSION
+  }
+
   private final Contender contender;
 
   /** The first {@link #grantId}, which orders the holders of one transaction. */
@@ -55,6 +64,12 @@ public final class LockHolder {
 
   /** Whether the latest request waits without ever wounding. */
   boolean isWoundingForbidden;
+
+  /** That of the latest request. */
+  RequestKind requestKind = RequestKind.ORDINARY;
+
+  /** The locks of its exclusions, which no savepoint shortens. */
+  Set<Lock> excludedLocks = Set.of();
 
   /** Whether it has or awaits an explicit lock. */
   private boolean isExplicit;
@@ -116,8 +131,14 @@ public final class LockHolder {
     return isExplicit;
   }
 
-  public void markExplicit() {
+  void markExplicit() {
     isExplicit = true;
+  }
+
+  /** Precedes a request for explicit locks. */
+  public void beginExplicitRequest() {
+    markExplicit();
+    requestKind = RequestKind.EXPLICIT;
   }
 
   /** Replaces the locks that {@link #hasRestoredLock} finds. Each list must be normalized. */

@@ -4,10 +4,11 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.txn.api.FieldLock;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class LockIndex {
     final LockedKey lockedKey;
     final LockMode mode;
     final long savepointNumber;
+    long fields;
     @Nullable KeyLock previous;
     @Nullable KeyLock next;
 
@@ -58,15 +60,20 @@ final class LockIndex {
   }
 
   /**
-   * One holder's span locks: all of them, those that are not shared, and those that may delete.
+   * One holder's span locks on whole values: all of them, those that are not shared, and those that
+   * may delete.
    *
+   * @param partial the locks on some fields
    * @param savepointNumbers the first number under which each lock was taken
    */
   private record SpanLocks(
       DisjointSpans all,
       DisjointSpans written,
       DisjointSpans deleted,
+      Map<LockKind, DisjointSpans> partial,
       Map<Lock, Long> savepointNumbers) {}
+
+  private record LockKind(LockMode mode, long fields) {}
 
   /** The sorted index outlasts a span request by this many new keys, plus four per locked key. */
   private static final int MIN_SORTED_INSERTIONS = 1024;
@@ -98,8 +105,16 @@ final class LockIndex {
                     new DisjointSpans(),
                     new DisjointSpans(),
                     new DisjointSpans(),
+                    new LinkedHashMap<>(0),
                     new LinkedHashMap<>()));
     spans.savepointNumbers().putIfAbsent(lock, savepointNumber);
+    if (lock.fields() != FieldLock.ALL_FIELDS) {
+      spans
+          .partial()
+          .computeIfAbsent(new LockKind(lock.mode(), lock.fields()), _ -> new DisjointSpans())
+          .addSpan(lock.range().toSpan());
+      return;
+    }
     spans.all().addSpan(lock.range().toSpan());
     if (lock.mode().conflictsWith(LockMode.SHARED)) {
       spans.written().addSpan(lock.range().toSpan());
@@ -119,9 +134,11 @@ final class LockIndex {
     KeyLock head = lockedKey.heads[modeIndex];
     // A duplicate further down the list is harmless, and the limit on a read set bounds them.
     if (head != null && head.holder.equals(holder)) {
+      head.fields |= lock.fields();
       return;
     }
     KeyLock added = new KeyLock(holder, lockedKey, lock.mode());
+    added.fields = lock.fields();
     added.next = head;
     if (head != null) {
       head.previous = added;
@@ -215,31 +232,35 @@ final class LockIndex {
     return spanLocksByHolder.containsKey(holder)
         || packedLocksByHolder.containsKey(holder)
         || keyLocksByHolder.getOrDefault(holder, List.of()).stream()
-            .anyMatch(
+            .map(
                 held ->
-                    !other
-                        .findConflicts(holder, List.of(Lock.ofKey(held.lockedKey.key, held.mode)))
-                        .isEmpty());
+                    Lock.ofKey(
+                            held.lockedKey.key, held.mode.isShared() ? LockMode.SHARED : held.mode)
+                        .withFields(held.fields))
+            .anyMatch(held -> !other.findConflicts(holder, List.of(held)).isEmpty());
   }
 
   /** Returns the holders, other than {@code requester}, that conflict with any of {@code locks}. */
   Set<LockHolder> findConflicts(LockHolder requester, List<Lock> locks) {
     Set<LockHolder> conflicts = new LinkedHashSet<>();
-    Map<LockMode, List<Span>> spansByMode = Map.of();
+    Map<LockKind, List<Span>> spansByKind = Map.of();
     for (Lock lock : locks) {
       if (lock.range().end() == null) {
-        collectConflicts(lockedKeys.get(lock.range().start()), lock.mode(), requester, conflicts);
+        collectConflicts(lockedKeys.get(lock.range().start()), lock, requester, conflicts);
       } else {
-        spansByMode = spansByMode.isEmpty() ? new EnumMap<>(LockMode.class) : spansByMode;
-        spansByMode.computeIfAbsent(lock.mode(), _ -> new ArrayList<>()).add(lock.range().toSpan());
+        spansByKind = spansByKind.isEmpty() ? new LinkedHashMap<>() : spansByKind;
+        spansByKind
+            .computeIfAbsent(new LockKind(lock.mode(), lock.fields()), _ -> new ArrayList<>())
+            .add(lock.range().toSpan());
       }
     }
-    spansByMode.forEach(
-        (mode, spans) -> {
+    spansByKind.forEach(
+        (kind, spans) -> {
           // A read set can have thousands of spans over the same keys.
           for (Span span : SpanSets.normalize(spans)) {
+            Lock lock = new Lock(KeyRange.ofSpan(span), kind.mode(), kind.fields());
             for (LockedKey lockedKey : getSortedKeys().subMap(span.start(), span.end()).values()) {
-              collectConflicts(lockedKey, mode, requester, conflicts);
+              collectConflicts(lockedKey, lock, requester, conflicts);
             }
           }
         });
@@ -313,7 +334,16 @@ final class LockIndex {
           case SHARED, FILTERED -> spans.written();
           case DELTA, WRITE, DELETE, CHAINED, PASSED_ON -> spans.all();
         };
-    return conflicting.overlaps(lock.range());
+    if (conflicting.overlaps(lock.range())) {
+      return true;
+    }
+    for (Map.Entry<LockKind, DisjointSpans> held : spans.partial().entrySet()) {
+      if (lock.conflictsWith(held.getKey().mode(), held.getKey().fields())
+          && held.getValue().overlaps(lock.range())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean passesHolder(LockMode requested, LockHolder holder) {
@@ -338,17 +368,16 @@ final class LockIndex {
   }
 
   private static void collectConflicts(
-      @Nullable LockedKey lockedKey,
-      LockMode mode,
-      LockHolder requester,
-      Set<LockHolder> conflicts) {
+      @Nullable LockedKey lockedKey, Lock lock, LockHolder requester, Set<LockHolder> conflicts) {
     if (lockedKey == null) {
       return;
     }
     for (KeyLock head : lockedKey.heads) {
-      if (head != null && mode.conflictsWith(head.mode)) {
+      if (head != null && lock.mode().conflictsWith(head.mode)) {
         for (KeyLock held = head; held != null; held = held.next) {
-          if (!held.holder.equals(requester) && !passesHolder(mode, held.holder)) {
+          if (!held.holder.equals(requester)
+              && lock.conflictsWith(held.mode, held.fields)
+              && !passesHolder(lock.mode(), held.holder)) {
             conflicts.add(held.holder);
           }
         }

@@ -18,12 +18,16 @@ public enum LockMode {
   /** The {@code CHAINED} lock of a holder that has prepared its new value. */
   PASSED_ON,
   /**
-   * Like {@code SHARED} on a span, but its request passes the locks of holders that have not begun
-   * to commit. Their commits request those locks again, and then wait for it.
+   * Like {@code SHARED}, but its request passes the locks of holders that have not begun to commit.
+   * Their commits request those locks again, and then wait for it.
    */
   FILTERED;
 
   static final List<LockMode> ALL = List.of(values());
+
+  boolean isShared() {
+    return this == SHARED || this == FILTERED;
+  }
 
   boolean conflictsWith(LockMode other) {
     return switch (this) {

@@ -3,11 +3,14 @@ package dev.muro.txn.lock;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.api.FieldLock;
+import dev.muro.txn.lock.LockHolder.RequestKind;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.TransactionId;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +61,12 @@ public final class LockTable {
   /** The explicit ones among {@link #heldLocks}. */
   private final LockIndex explicitLocks = new LockIndex();
 
+  /** The spans that schema changes have reserved against new explicit locks. */
+  private final LockIndex exclusions = new LockIndex();
+
+  /** The holders that may have a shared lock on only some fields. */
+  private final Set<LockHolder> fieldReaders = new HashSet<>();
+
   private final NavigableSet<LockHolder> waiting = new TreeSet<>(OLDEST_FIRST);
 
   /** The members of {@link #waiting} that have no blocker and must be evaluated. */
@@ -96,6 +105,7 @@ public final class LockTable {
     holder.lastRequestNanos = nowNanos;
     holder.savepointNumber = contender.savepointNumber();
     holder.isWoundingForbidden = false;
+    holder.requestKind = RequestKind.ORDINARY;
     if (holder.lockTimeoutNanos != contender.lockTimeoutNanos()) {
       // The request is not a repetition of the last one, whose wait may have been abandoned.
       holder.endWait();
@@ -113,6 +123,36 @@ public final class LockTable {
   public void markExplicit(LockHolder holder, List<Lock> locks) {
     holder.markExplicit();
     locks.forEach(lock -> explicitLocks.addLock(holder, lock));
+  }
+
+  /**
+   * Makes later requests for explicit locks wait for {@code locks}, and the next request of {@code
+   * holder} wait only for the present ones.
+   */
+  public void beginExclusion(LockHolder holder, List<Lock> locks) {
+    holder.requestKind = RequestKind.EXCLUSION;
+    holder.excludedLocks = new LinkedHashSet<>(holder.excludedLocks);
+    holder.excludedLocks.addAll(locks);
+    locks.forEach(lock -> exclusions.addLock(holder, lock));
+  }
+
+  /** Returns the holders for which the latest request of {@code holder} must wait. */
+  private Set<LockHolder> findConflicts(LockHolder holder, List<Lock> locks) {
+    if (holder.requestKind == RequestKind.EXCLUSION) {
+      return explicitLocks.findConflicts(holder, locks);
+    }
+    Set<LockHolder> conflicts = heldLocks.findConflicts(holder, locks);
+    if (holder.requestKind == RequestKind.EXPLICIT) {
+      for (LockHolder other : exclusions.findConflicts(holder, locks)) {
+        // A holder for which the exclusion waits must be able to end.
+        if (!explicitLocks
+            .findConflicts(other, List.copyOf(other.excludedLocks))
+            .contains(holder)) {
+          conflicts.add(other);
+        }
+      }
+    }
+    return conflicts;
   }
 
   /** Takes {@code locks}, which another leader has granted, whatever they conflict with. */
@@ -138,7 +178,28 @@ public final class LockTable {
 
   /** Returns whether a holder waits for just {@code lock}, which is exclusive. */
   public boolean hasQueue(Lock lock) {
-    return queuesByLock.containsKey(lock);
+    return queuesByLock.containsKey(toQueueKey(lock));
+  }
+
+  /** The writers of a key share a queue, whatever their fields. */
+  private static Lock toQueueKey(Lock lock) {
+    return lock.withFields(FieldLock.ALL_FIELDS);
+  }
+
+  /** Returns false only if no shared lock is on just some fields. */
+  public boolean hasFieldReaders() {
+    return !fieldReaders.isEmpty();
+  }
+
+  /** Returns whether its fields can decide if a write of {@code key} by {@code writer} waits. */
+  public boolean hasFieldReader(Contender writer, Bytes key) {
+    if (!hasFieldReaders()) {
+      return false;
+    }
+    LockHolder holder = holders.getOrDefault(writer.id(), new LockHolder(writer, 0));
+    Lock lock = Lock.ofKey(key, LockMode.WRITE);
+    return heldLocks.findConflicts(holder, List.of(lock)).size()
+        > heldLocks.findConflicts(holder, List.of(lock.withFields(0))).size();
   }
 
   /** Adds all holders to {@code survey}. */
@@ -161,21 +222,24 @@ public final class LockTable {
 
   /** Returns whether a request of {@code holder} for {@code locks} would be granted at once. */
   public boolean isAvailable(LockHolder holder, List<Lock> locks) {
-    return waiting.isEmpty() && !evaluating && heldLocks.findConflicts(holder, locks).isEmpty();
+    return waiting.isEmpty() && !evaluating && findConflicts(holder, locks).isEmpty();
   }
 
   /** Returns true only if {@code locks} conflict with no other holder's held or awaited locks. */
   public boolean isUncontended(LockHolder holder, List<Lock> locks) {
     long comparisonCount = 0;
     for (LockHolder other : waiting) {
-      List<Lock> awaited = requireNonNull(other.request).locks();
+      List<Lock> awaited =
+          other.requestKind == RequestKind.EXCLUSION
+              ? List.of()
+              : requireNonNull(other.request).locks();
       comparisonCount += (long) awaited.size() * locks.size();
       if (comparisonCount > MAX_COMPARISON_COUNT
           || awaited.stream().anyMatch(lock -> locks.stream().anyMatch(lock::conflictsWith))) {
         return false;
       }
     }
-    return heldLocks.findConflicts(holder, locks).isEmpty();
+    return findConflicts(holder, locks).isEmpty();
   }
 
   /** Queues {@code request}. Its callback runs inside this call if nothing conflicts. */
@@ -199,7 +263,12 @@ public final class LockTable {
   /** Takes {@code locks}, which must have just been reported as available. */
   public void holdLocks(LockHolder holder, List<Lock> locks) {
     holder.grantedLockCount += locks.size();
-    locks.forEach(lock -> heldLocks.addLock(holder, lock));
+    for (Lock lock : locks) {
+      heldLocks.addLock(holder, lock);
+      if (lock.fields() != FieldLock.ALL_FIELDS && lock.mode().isShared()) {
+        fieldReaders.add(holder);
+      }
+    }
   }
 
   /** Takes the write lock of each of {@code writes}, without an object per key. Once per holder. */
@@ -242,8 +311,7 @@ public final class LockTable {
    */
   public Set<LockHolder> listBlockers(LockHolder holder) {
     Set<LockHolder> blockers =
-        new LinkedHashSet<>(
-            heldLocks.findConflicts(holder, requireNonNull(holder.request).locks()));
+        new LinkedHashSet<>(findConflicts(holder, requireNonNull(holder.request).locks()));
     if (holder.blocker != null) {
       blockers.add(holder.blocker);
     }
@@ -275,6 +343,7 @@ public final class LockTable {
     if (holder.prepared || holder.savepointNumber == 0 || !holder.getStagedSpans().isEmpty()) {
       return;
     }
+    exclusions.removeSavepointLocks(holder, released);
     if (heldLocks.removeSavepointLocks(holder, released)) {
       explicitLocks.removeSavepointLocks(holder, released);
       holder.grantId = ++lastGrantId;
@@ -292,6 +361,8 @@ public final class LockTable {
     holders.remove(holder.getContender().id());
     heldLocks.removeLocks(holder);
     explicitLocks.removeLocks(holder);
+    exclusions.removeLocks(holder);
+    fieldReaders.remove(holder);
     releaseListener.accept(holder);
     passOnReleasedLocks(holder, stopWaiting(holder));
   }
@@ -360,7 +431,7 @@ public final class LockTable {
   private void evaluateRequest(LockHolder holder) {
     LockRequest request = requireNonNull(holder.request);
     LockHolder blocker = null;
-    Set<LockHolder> conflicts = heldLocks.findConflicts(holder, request.locks());
+    Set<LockHolder> conflicts = findConflicts(holder, request.locks());
     Set<LockHolder> explicitConflicts =
         conflicts.stream().anyMatch(LockHolder::isExplicit)
             ? explicitLocks.findConflicts(holder, request.locks())
@@ -410,8 +481,11 @@ public final class LockTable {
 
   /** Returns the holder that {@code holder} should wait for in place of {@code blocker}. */
   private LockHolder joinQueue(LockHolder holder, LockRequest request, LockHolder blocker) {
-    Lock lock = request.locks().getFirst();
-    if (request.locks().size() > 1 || !lock.conflictsWith(lock)) {
+    Lock lock = toQueueKey(request.locks().getFirst());
+    if (request.locks().size() > 1
+        || !lock.conflictsWith(lock)
+        || holder.requestKind == RequestKind.EXCLUSION
+        || blocker.excludedLocks.stream().anyMatch(lock::conflictsWith)) {
       return blocker;
     }
     NavigableSet<LockHolder> queue =
@@ -420,7 +494,7 @@ public final class LockTable {
     holder.queue = queue;
     LockHolder older = queue.lower(holder);
     // A holder that upgrades its lock goes first.
-    return older == null || heldLocks.findConflicts(older, request.locks()).contains(holder)
+    return older == null || heldLocks.findConflicts(older, List.of(lock)).contains(holder)
         ? blocker
         : older;
   }
@@ -431,14 +505,21 @@ public final class LockTable {
       holder.queue = null;
       queue.remove(holder);
       if (queue.isEmpty()) {
-        queuesByLock.remove(request.locks().getFirst());
+        queuesByLock.remove(toQueueKey(request.locks().getFirst()));
       }
       wakeDependents(holder);
     }
   }
 
   private @Nullable LockHolder findReservationConflict(LockHolder holder, LockRequest request) {
-    LockHolder oldest = waiting.getFirst();
+    if (holder.requestKind == RequestKind.EXCLUSION) {
+      return null;
+    }
+    LockHolder oldest =
+        waiting.stream()
+            .filter(waiter -> waiter.requestKind != RequestKind.EXCLUSION)
+            .findFirst()
+            .orElse(holder);
     if (oldest.equals(holder)) {
       return null;
     }

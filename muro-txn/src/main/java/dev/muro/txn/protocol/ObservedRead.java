@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needsOriginalHolder whether the read is invalid once the lock holder of {@code stamp} has
  *     ended, even if the range is unchanged
- * @param filter as in {@link dev.muro.txn.api.ReadRequest.Scan}
+ * @param filter an encoded {@link ReadFilter}
  */
 public record ObservedRead(
     KeyRange range, ReadStamp stamp, boolean needsOriginalHolder, @Nullable Bytes filter) {

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.ReadRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,10 @@ public sealed interface Request {
 
       public boolean isExclusive() {
         return this != SHARED && this != EXPLICIT_SHARED;
+      }
+
+      public boolean isChained() {
+        return this == CHAINED || this == FIRST_CHAINED;
       }
 
       /** Returns whether the locks are logged, and end only as {@link CheckLocks} describes. */
@@ -338,6 +343,7 @@ public sealed interface Request {
         case SnapshotRead read -> read.mode() != SnapshotMode.EXACT;
         case GetFreshTimestamp _,
             LockedRead _,
+            FieldRead _,
             LockPart _,
             Peek _,
             Commit _,
@@ -376,6 +382,39 @@ public sealed interface Request {
    * for each hold time.
    */
   record ReportLockWait(GroupId group, Contender waiter, Contender holder) implements Request {}
+
+  /** Like {@code read}, with locks on the fields of {@code lock}. From protocol 9 on. */
+  record FieldRead(LockedRead read, FieldLock lock) implements ToGroup {
+    @Override
+    public GroupId group() {
+      return read.group();
+    }
+
+    @Override
+    public List<KeyRange> listRanges() {
+      return read.listRanges();
+    }
+  }
+
+  /**
+   * Tells the last participant of a commit that all others have voted, and were queried. It then
+   * commits at once, which spares the waiters for its locks a round trip. From protocol 9 on.
+   *
+   * @param timestamp the highest of those votes
+   */
+  record ReportVotes(GroupId group, CommitId id, long timestamp) implements ToGroup {}
+
+  /**
+   * Waits until no other transaction has an explicit lock in {@code spans}, and makes new ones wait
+   * while {@code contender} has its locks. From protocol 9 on.
+   */
+  record ExcludeExplicitLocks(
+      GroupId group, long schemaVersion, Contender contender, List<Span> spans) implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return KeyRange.ofSpans(spans);
+    }
+  }
 
   /**
    * Follows the waits from {@code victim}, whose explicit locks in {@code group} block an older

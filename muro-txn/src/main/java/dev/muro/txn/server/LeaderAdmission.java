@@ -93,6 +93,7 @@ public final class LeaderAdmission {
     return switch (request) {
       case Request.SnapshotRead read when read.mode() == SnapshotMode.PICK -> newTransaction;
       case Request.LockedRead read when isNew(request, read.contender().id()) -> newTransaction;
+      case Request.FieldRead(var read, _) -> classifyRequest(source, read);
       case Request.LockPart lock when isNew(request, lock.contender().id()) -> newTransaction;
       case Request.Commit commit when isNew(request, commit.id().transaction()) ->
           commit.participants().isEmpty() ? newTransaction : AdmissionClass.REMOTE_PREPARE;

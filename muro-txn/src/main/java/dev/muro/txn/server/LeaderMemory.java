@@ -63,6 +63,7 @@ final class LeaderMemory {
     return switch (request) {
       case Request.LockedRead read ->
           reserveLocks(read.contender().id(), read.listRanges().size(), reply);
+      case Request.FieldRead(var read, _) -> reserveRequest(read, reply);
       case Request.LockPart lock ->
           reserveLocks(
               lock.contender().id(),

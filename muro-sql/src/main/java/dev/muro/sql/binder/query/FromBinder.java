@@ -149,7 +149,10 @@ public final class FromBinder {
     // FOR SHARE needs no flag on the scan: every read of its statement is share-locked.
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
-      context.recordRowLocking(lock.exclusive());
+      context.recordRowLocking(lock.exclusive() || lock.sharesKey());
+      if (lock.sharesKey()) {
+        context.getRoutineUsage().recordKeyShareClause();
+      }
       context.getNames().requireTablePrivilege(name.name(), Privilege.UPDATE, List.of());
     }
     context.getNames().requireTablePrivilege(name.name(), Privilege.SELECT, List.of());
@@ -310,7 +313,8 @@ public final class FromBinder {
           isNullable && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED
               ? LockWaitPolicy.WAIT
               : lock.waitPolicy();
-      Query.Locking inherited = new Query.Locking(lock.exclusive(), List.of(), waitPolicy);
+      Query.Locking inherited =
+          new Query.Locking(lock.exclusive(), lock.sharesKey(), List.of(), waitPolicy);
       query =
           new Query(
               query.with(),

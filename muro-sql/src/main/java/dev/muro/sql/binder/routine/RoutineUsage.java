@@ -63,6 +63,7 @@ public final class RoutineUsage {
 
   private boolean sharesLocks;
   private boolean hasLockingClause;
+  private boolean hasKeyShareClause;
   private boolean acquiresAdvisoryLock;
 
   /** Whether a volatile routine may read tables or the catalog. */
@@ -103,6 +104,10 @@ public final class RoutineUsage {
 
   public void recordTableLock() {
     sharesLocks = true;
+  }
+
+  public void recordKeyShareClause() {
+    hasKeyShareClause = true;
   }
 
   public void recordLockingClause(boolean exclusive) {
@@ -290,7 +295,8 @@ public final class RoutineUsage {
             Set.copyOf(catalogTables),
             hasSideEffects,
             writesRows,
-            sharesLocks,
+            sharesLocks || hasKeyShareClause,
+            hasKeyShareClause && !sharesLocks,
             hasLockingClause,
             acquiresAdvisoryLock,
             acquiresAdvisoryLock && hasVolatileReads,

@@ -131,9 +131,12 @@ public final class CommitService {
     if (escalated.isEmpty() && tryCommitUnderCoveringLocks(request, partLocks, call)) {
       return;
     }
-    List<Lock> requested =
+    List<Lock> whole =
         PartLocks.concatenate(
             PartLocks.chainLocks(partLocks.listLocks(), listChainedKeys(request)), escalated);
+    boolean isNarrowed = locks.hasFieldReaders();
+    List<Lock> requested = isNarrowed ? narrowLocks(whole, request) : whole;
+    long lastIndex = log.getLastIndex();
     List<KeyRange> ranges = PartLocks.listRanges(requested);
     if (!admitCommit(request, ranges, call)) {
       return;
@@ -145,10 +148,20 @@ public final class CommitService {
         !request.participants().isEmpty(),
         call,
         () -> {
-          if (admitCommit(request, ranges, call)) {
+          if (isNarrowed
+              && log.getLastIndex() != lastIndex
+              && !narrowLocks(whole, request).equals(requested)) {
+            // The writes replace other values than before the wait.
+            commit(request, escalated, call);
+          } else if (admitCommit(request, ranges, call)) {
             commitUnderLocks(request, partLocks, escalated, holder, call);
           }
         });
+  }
+
+  private List<Lock> narrowLocks(List<Lock> whole, Request.Commit request) {
+    return new WriteFields(group.transformer(), log, locks)
+        .narrowLocks(whole, request.part(), request.getContender());
   }
 
   /**

@@ -43,6 +43,20 @@ final class LockWaiter {
   /** Runs {@code next} once {@code requested} is available, or else answers {@code call}. */
   void awaitLocks(
       LockHolder holder, List<Lock> requested, boolean multiGroupCommit, Call call, Runnable next) {
+    awaitLocks(holder, requested, multiGroupCommit, /* keepsPosition= */ false, call, next);
+  }
+
+  /**
+   * With {@code keepsPosition}, the request stays queued while its gateway repeats it, so {@code
+   * next} can run after {@code call} was answered.
+   */
+  private void awaitLocks(
+      LockHolder holder,
+      List<Lock> requested,
+      boolean multiGroupCommit,
+      boolean keepsPosition,
+      Call call,
+      Runnable next) {
     if (!holder.mayWait()) {
       if (locks.isUncontended(holder, requested)) {
         next.run();
@@ -79,7 +93,11 @@ final class LockWaiter {
           holder,
           request,
           timeoutNanos,
-          timer.stopBefore(() -> endHold(holder, new Response.LockTimeout(), call)));
+          timer.stopBefore(
+              () -> {
+                endHold(holder, new Response.LockTimeout(), call);
+                locks.cancelRequest(holder);
+              }));
     }
     scheduleWhileWaiting(
         holder,
@@ -92,13 +110,20 @@ final class LockWaiter {
               request,
               holdNanos - WOUND_GRACE_NANOS,
               timer.stopBefore(
-                  () ->
-                      endHold(
-                          holder,
-                          multiGroupCommit
-                              ? new Response.Blocked()
-                              : new Response.Waiting(isBehindStuckPrepare(holder)),
-                          call)));
+                  () -> {
+                    endHold(
+                        holder,
+                        multiGroupCommit
+                            ? new Response.Blocked()
+                            : new Response.Waiting(isBehindStuckPrepare(holder)),
+                        call);
+                    if (keepsPosition) {
+                      scheduleWhileWaiting(
+                          holder, request, Timeouts.HOLD_NANOS, () -> locks.cancelRequest(holder));
+                    } else {
+                      locks.cancelRequest(holder);
+                    }
+                  }));
         });
   }
 
@@ -130,22 +155,33 @@ final class LockWaiter {
       prepares.getExplicitLocks().reportLongWait(holder);
     }
     call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
-    locks.cancelRequest(holder);
   }
 
   /**
    * Runs {@code onAvailable} once nothing conflicts with the locks, or else answers {@code call}.
+   *
+   * @param keepsPosition whether the locks can be granted between two attempts of the request. A
+   *     younger request would otherwise get them meanwhile, only to be wounded
    */
   void acquireLocks(
       Contender contender,
       long schemaVersion,
       List<Lock> requested,
+      boolean keepsPosition,
       Call call,
       Consumer<LockHolder> beforeRequest,
       Consumer<LockHolder> onAvailable) {
     List<KeyRange> ranges = PartLocks.listRanges(requested);
     Runnable retry =
-        () -> acquireLocks(contender, schemaVersion, requested, call, beforeRequest, onAvailable);
+        () ->
+            acquireLocks(
+                contender,
+                schemaVersion,
+                requested,
+                keepsPosition,
+                call,
+                beforeRequest,
+                onAvailable);
     if (!gate.admitRead(ranges, schemaVersion, call, retry)) {
       return;
     }
@@ -159,9 +195,14 @@ final class LockWaiter {
         holder,
         requested,
         /* multiGroupCommit= */ false,
+        keepsPosition,
         call,
         () -> {
-          if (gate.admitRead(ranges, schemaVersion, call, retry)) {
+          if (keepsPosition && call.isAnswered()) {
+            if (!gate.isDraining() && gate.findRejection(ranges, schemaVersion) == null) {
+              locks.holdLocks(holder, requested);
+            }
+          } else if (gate.admitRead(ranges, schemaVersion, call, retry)) {
             onAvailable.accept(holder);
           }
         });

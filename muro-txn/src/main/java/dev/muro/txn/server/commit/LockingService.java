@@ -3,6 +3,7 @@ package dev.muro.txn.server.commit;
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
@@ -40,6 +41,7 @@ public final class LockingService {
   private final DeltaReservations reservations;
   private final LockWaiter waiter;
   private final DeltaAdmission admission;
+  private final WriteFields writeFields;
 
   public LockingService(
       GroupContext group,
@@ -56,11 +58,12 @@ public final class LockingService {
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, log, prepares);
     this.admission = admission;
+    writeFields = new WriteFields(group.transformer(), log, locks);
     reservations = prepares.getReservations();
     reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
   }
 
-  public void readLocked(Request.LockedRead request, Call call) {
+  public void readLocked(Request.LockedRead request, FieldLock fields, Call call) {
     List<KeyRange> ranges = request.listRanges();
     List<Lock> requested = new ArrayList<>(ranges.size());
     LockMode mode =
@@ -69,18 +72,25 @@ public final class LockingService {
           case EXCLUSIVE, EXPLICIT_EXCLUSIVE -> LockMode.WRITE;
           case CHAINED, FIRST_CHAINED -> LockMode.CHAINED;
         };
-    ranges.forEach(range -> requested.add(new Lock(range, mode)));
+    for (KeyRange range : ranges) {
+      requested.add(new Lock(range, mode, fields.awaitedFields()));
+      if (fields.fields() != fields.awaitedFields()) {
+        requested.add(new Lock(range, LockMode.FILTERED, fields.fields()));
+      }
+    }
     waiter.acquireLocks(
         request.contender(),
         request.schemaVersion(),
         requested,
+        request.mode().isExclusive()
+            && !group.node().isInSameSite(request.contender().id().gateway()),
         call,
         holder -> {
           dropDeltas(holder, ranges);
           if (request.mode() == Request.LockedRead.Mode.FIRST_CHAINED) {
             holder.forbidWounding();
           } else if (request.mode().isExplicit()) {
-            holder.markExplicit();
+            holder.beginExplicitRequest();
           }
         },
         holder -> {
@@ -92,13 +102,28 @@ public final class LockingService {
               reader.readRows(
                   request.reads(),
                   holder,
-                  mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue));
+                  (mode == LockMode.CHAINED
+                          || (mode == LockMode.WRITE && group.node().isVersionActive(9)))
+                      && requested.stream().anyMatch(locks::hasQueue));
           if (request.mode().isExplicit() && response instanceof Response.LockedRows rows) {
             explicitLocks.grantLocks(request, rows, holder, call);
           } else {
             call.sendReply(response);
           }
         });
+  }
+
+  public void excludeExplicitLocks(Request.ExcludeExplicitLocks request, Call call) {
+    List<Lock> requested =
+        request.listRanges().stream().map(range -> new Lock(range, LockMode.DELETE)).toList();
+    waiter.acquireLocks(
+        request.contender(),
+        request.schemaVersion(),
+        requested,
+        /* keepsPosition= */ false,
+        call,
+        holder -> locks.beginExclusion(holder, requested),
+        _ -> call.sendReply(new Response.Done()));
   }
 
   public void checkLocks(Request.CheckLocks request, Call call) {
@@ -149,11 +174,14 @@ public final class LockingService {
 
   private void lockPart(Request.LockPart request, List<Lock> escalated, Call call) {
     CommitPart part = request.part();
-    List<Lock> needed = PartLocks.ofPart(part).listLocks();
+    // The commit tests the fields again, so those of a lock that is held until then may be wrong.
+    List<Lock> needed =
+        writeFields.narrowLocks(PartLocks.ofPart(part).listLocks(), part, request.contender());
     waiter.acquireLocks(
         request.contender(),
         request.schemaVersion(),
         PartLocks.concatenate(needed, escalated),
+        /* keepsPosition= */ false,
         call,
         _ -> {},
         holder -> {

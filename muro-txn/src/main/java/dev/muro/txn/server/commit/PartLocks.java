@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * The locks of one group's part of a transaction.
  *
  * @param readRanges without the keys whose write locks cover them
- * @param filteredRanges the spans that were read with a filter
+ * @param filteredRanges those that were read with a filter, or only in some fields
  * @param presentKeys the keys that must exist and are not written
  */
 public record PartLocks(
@@ -51,10 +51,8 @@ public record PartLocks(
           read.range().end() == null
               ? SortedWrites.selectRange(part.writes(), read.range())
               : List.of();
-      if (read.filter() != null && read.range().end() != null) {
-        locks.filteredRanges.add(read.range());
-      } else if (written.isEmpty() || written.getFirst().isDelta()) {
-        locks.readRanges.add(read.range());
+      if (written.isEmpty() || written.getFirst().isDelta()) {
+        (read.filter() == null ? locks.readRanges : locks.filteredRanges).add(read.range());
       }
     }
     return locks;

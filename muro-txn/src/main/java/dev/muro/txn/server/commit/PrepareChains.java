@@ -163,6 +163,10 @@ public final class PrepareChains {
     }
   }
 
+  boolean hasLink(CommitId id) {
+    return findLink(id) != null;
+  }
+
   boolean hasPredecessors(CommitId id) {
     Link link = findLink(id);
     return link != null && !link.predecessors.isEmpty();

@@ -205,6 +205,22 @@ public final class PrepareTracker {
             });
   }
 
+  /**
+   * Commits the prepare of {@code votes}, also before it is applied. The outcome then depends only
+   * on this log, in which it follows the prepare, so the locks pass on as after a one-group commit.
+   */
+  public void commitAfterVotes(Request.ReportVotes votes, Call call) {
+    OpenPrepare prepare = openPrepares.get(votes.id().transaction());
+    // The vote of a chained prepare can still rise.
+    if (prepare == null || !prepare.command.id().equals(votes.id()) || chains.hasLink(votes.id())) {
+      call.sendReply(new Response.Done());
+      return;
+    }
+    prepare.queried = true;
+    long timestamp = Math.max(prepare.command.timestamp(), votes.timestamp());
+    resolvePrepare(new Request.Resolve(group.getGroupId(), votes.id(), timestamp, 0), call);
+  }
+
   public void resolvePrepare(Request.Resolve request, Call call) {
     TransactionId transaction = request.id().transaction();
     OpenPrepare prepare = openPrepares.get(transaction);

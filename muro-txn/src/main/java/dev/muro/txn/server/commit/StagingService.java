@@ -56,6 +56,7 @@ public final class StagingService {
           request.contender(),
           request.schemaVersion(),
           List.of(Lock.ofStagedSpan(request.span())),
+          /* keepsPosition= */ false,
           call,
           _ -> {},
           holder -> stageUnderLock(request, holder, call));

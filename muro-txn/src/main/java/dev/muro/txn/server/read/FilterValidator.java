@@ -5,15 +5,17 @@ import dev.muro.common.Span;
 import dev.muro.storage.Store;
 import dev.muro.storage.mvcc.KeyVersion;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.ReadFilter;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderLog;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tests the changes since a read against its filter, for one step of a validation. The filter must
- * reject every version of a changed key from the read on, so the read holds at each timestamp
- * between.
+ * reject every version of a changed key from the read on, or all must agree in the fields that were
+ * read. So the read holds at each timestamp between.
  */
 final class FilterValidator {
   /** Bounds the work on the node loop. A read with more changes counts as changed. */
@@ -34,39 +36,61 @@ final class FilterValidator {
 
   /** Tests the stored versions in {@code span}, a part of the read's range. */
   boolean rejectsStoredChanges(ObservedRead read, Span span) {
-    Bytes filter = read.filter();
+    if (read.filter() == null) {
+      return false;
+    }
+    ReadFilter filter = ReadFilter.decode(read.filter());
     Store store = group.replica().getStore();
     long timestamp = read.stamp().timestamp();
-    return filter != null
-        && KeyVersion.allChangedKeysMatch(
-            store,
-            span,
-            timestamp,
-            key ->
-                rejectsValue(Mvcc.get(store, key, timestamp).value(), filter)
-                    && KeyVersion.listVersions(store, key, timestamp).stream()
-                        .allMatch(version -> rejectsValue(version.value(), filter)));
+    return KeyVersion.allChangedKeysMatch(
+        store,
+        span,
+        timestamp,
+        key -> {
+          Bytes original = Mvcc.get(store, key, timestamp).value();
+          return countVersion(original)
+              && KeyVersion.listVersions(store, key, timestamp).stream()
+                  .allMatch(version -> rejectsChange(original, version.value(), filter));
+        });
   }
 
   /** Tests the unapplied writes in the read's range, and the stored values that they replace. */
   boolean rejectsUnappliedChanges(ObservedRead read) {
-    Bytes filter = read.filter();
-    return filter != null
-        && log.listUnappliedWrites(read.range()).stream()
-            .allMatch(
-                write ->
-                    !write.isDelta()
-                        && rejectsValue(write.value(), filter)
-                        && rejectsValue(
-                            Mvcc.get(group.replica().getStore(), write.key(), Mvcc.MAX_TIMESTAMP)
-                                .value(),
-                            filter));
+    if (read.filter() == null) {
+      return false;
+    }
+    ReadFilter filter = ReadFilter.decode(read.filter());
+    Store store = group.replica().getStore();
+    return log.listUnappliedWrites(read.range()).stream()
+        .allMatch(
+            write -> {
+              Bytes stored = Mvcc.get(store, write.key(), Mvcc.MAX_TIMESTAMP).value();
+              return !write.isDelta()
+                  && countVersion(stored)
+                  && rejectsChange(stored, write.value(), filter);
+            });
   }
 
-  private boolean rejectsValue(@Nullable Bytes value, Bytes filter) {
+  /** Returns whether the step may still test {@code value}. */
+  private boolean countVersion(@Nullable Bytes value) {
     remainingValueBytes -= value == null ? 0 : value.length();
-    return --remainingVersionCount >= 0
-        && remainingValueBytes >= 0
-        && (value == null || !group.transformer().mayMatch(value, filter));
+    return --remainingVersionCount >= 0 && remainingValueBytes >= 0;
+  }
+
+  private boolean rejectsChange(@Nullable Bytes before, @Nullable Bytes after, ReadFilter filter) {
+    Bytes scanFilter = filter.scanFilter();
+    return countVersion(after)
+        && ((scanFilter != null
+                && rejectsValue(before, scanFilter)
+                && rejectsValue(after, scanFilter))
+            || (filter.fields() != FieldLock.ALL_FIELDS
+                && before != null
+                && after != null
+                && !FieldLock.intersects(
+                    group.transformer().findChangedFields(before, after), filter.fields())));
+  }
+
+  private boolean rejectsValue(@Nullable Bytes value, Bytes scanFilter) {
+    return value == null || !group.transformer().mayMatch(value, scanFilter);
   }
 }

@@ -191,8 +191,8 @@ public final class LatestReader {
       Store store = group.replica().getStore();
       Bytes end = read.range().end();
       if (end == null) {
-        if (Mvcc.get(store, read.range().start(), Mvcc.MAX_TIMESTAMP).newestTimestamp()
-            > timestamp) {
+        if (Mvcc.get(store, read.range().start(), Mvcc.MAX_TIMESTAMP).newestTimestamp() > timestamp
+            && !filters.rejectsStoredChanges(read, read.range().toSpan())) {
           return CHANGED;
         }
         continue;

@@ -51,7 +51,12 @@ public final class RowPrefetcher {
 
   private static boolean readsRows(Request.ToGroup request) {
     return switch (request) {
-      case Request.Commit _, Request.LockedRead _, Request.LockPart _, Request.Peek _ -> true;
+      case Request.Commit _,
+          Request.LockedRead _,
+          Request.FieldRead _,
+          Request.LockPart _,
+          Request.Peek _ ->
+          true;
       default -> false;
     };
   }
