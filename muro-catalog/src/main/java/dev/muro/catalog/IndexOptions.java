@@ -16,4 +16,17 @@ public record IndexOptions(String method, List<String> keyClauses, List<Integer>
   public boolean isInverted() {
     return method.equals("gin") || method.equals("gist");
   }
+
+  /**
+   * Returns these options, whose clauses belong to {@code oldKeys}, for {@code newKeys} among
+   * those.
+   */
+  IndexOptions selectKeys(List<Integer> oldKeys, List<Integer> newKeys) {
+    return isInverted() || keyClauses.size() != oldKeys.size()
+        ? this
+        : new IndexOptions(
+            method,
+            newKeys.stream().map(key -> keyClauses.get(oldKeys.indexOf(key))).toList(),
+            includedColumns);
+  }
 }

@@ -249,6 +249,7 @@ final class TableFactory {
     }
     Set<Integer> descendingColumns = new HashSet<>();
     Set<Integer> columns = new LinkedHashSet<>();
+    List<Integer> writtenColumns = new ArrayList<>();
     List<Expression> expressions = new ArrayList<>();
     for (IndexDefinition.Column key : definition.columns()) {
       int column =
@@ -258,6 +259,7 @@ final class TableFactory {
       if (key.expression() != null) {
         expressions.add(key.expression());
       }
+      writtenColumns.add(column);
       if (columns.add(column) && key.descending()) {
         descendingColumns.add(column);
       }
@@ -272,7 +274,9 @@ final class TableFactory {
         false,
         List.copyOf(expressions),
         definition.predicate(),
-        definition.options());
+        definition.options() == null
+            ? null
+            : definition.options().selectKeys(writtenColumns, List.copyOf(columns)));
   }
 
   private TableDescriptor appendIndex(
@@ -310,7 +314,7 @@ final class TableFactory {
             predicate,
             columns.size() - leading.size(),
             /* isValid= */ true,
-            options));
+            options == null ? null : options.selectKeys(declaredColumns, leading)));
     return table.withIndexes(indexes);
   }
 

@@ -18,7 +18,7 @@ record SessionViewFormatter(StatementPlan plan, EvaluationContext evaluation)
 
   @Override
   public BuiltInRows getBuiltInRows() {
-    return BuiltInRelations.getRows();
+    return BuiltInRelations.getRows(plan.getEffects().systemViews());
   }
 
   @Override

@@ -12,8 +12,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Open bugs in which an answer differs from that of a live PostgreSQL. Each expected failure pins
@@ -80,20 +78,6 @@ class OpenDifferenceTest extends ClusterTestBase {
     first.runSetup(
         "DELETE FROM cards; DELETE FROM accounts",
         "INSERT INTO accounts VALUES (1, 100), (2, 100)");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "pg_proc WHERE proname = 'bool_and'",
-        "pg_class WHERE relname = 'pg_class_oid_index'",
-        "pg_class JOIN pg_type t ON t.oid = reltype WHERE relname = 'pg_class'",
-        "pg_views WHERE viewname = 'pg_tables' AND definition IS NOT NULL",
-        "pg_opclass WHERE opcname = 'text_pattern_ops'"
-      })
-  @ExpectedFailure(bug = "catalog-omits-built-in-objects", message = ANSWER + "\\[0]")
-  void catalogListsBuiltInObjects(String source) {
-    first.assertSameAnswer("SELECT count(*) FROM " + source);
   }
 
   @Test

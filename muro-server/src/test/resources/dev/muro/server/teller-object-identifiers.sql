@@ -61,4 +61,29 @@ SELECT has_column_privilege('pg_class', 'missing', 'select')
 SELECT has_sequence_privilege('vault.crates', 'select')
 CREATE INDEX by_all ON vault.crates (id, note, (n + 0.5), (note::varchar), (ARRAY[n]))
 SELECT position, opcname FROM pg_index, generate_series(0, 4) position, pg_opclass c WHERE indexrelid = 'vault.by_all'::regclass AND c.oid = indclass[position]
+# Aggregates, window and set-returning functions, and the system's row types and view definitions.
+SELECT proname, prokind, proargtypes::text, prorettype::regtype::text, proargmodes::text, proargnames FROM pg_proc WHERE proname IN ('bool_and', 'lag', 'json_each', 'concat',   'obj_description')
+SELECT proname, aggkind, aggnumdirectargs FROM pg_aggregate JOIN pg_proc p ON p.oid = aggfnoid WHERE proname IN ('count', 'mode', 'percentile_disc')
+SELECT relname, typname, typtype, typnamespace = relnamespace, typrelid = c.oid, reltype::regtype::text, typarray::regtype::text FROM pg_class c JOIN pg_type t ON t.oid = reltype WHERE relname IN ('pg_class', 'columns', 'pg_locks', 'pg_stat_activity')
+SELECT viewname FROM pg_views WHERE viewname IN ('pg_tables', 'schemata') AND definition LIKE ' SELECT %;'
+SELECT oid::regclass::text, pg_total_relation_size(oid), 'vault.pair'::regclass::oid = oid FROM pg_class WHERE relname = 'pair'
+SET search_path = vault, public
+SELECT pg_typeof(1::cents)::text, pg_typeof(NULL::pair[])::text, pg_typeof(NULL::crates)::text
+RESET search_path
+# An index is described as it was declared.
+CREATE EXTENSION pg_trgm
+CREATE TABLE vault.notes (id int, body text, tags int[], data jsonb, code varchar)
+CREATE INDEX n1 ON vault.notes USING gin (data jsonb_path_ops, tags); CREATE INDEX n2 ON vault.notes USING gin (lower(body) gin_trgm_ops, data)
+CREATE INDEX n3 ON vault.notes USING hash (code); CREATE INDEX n4 ON vault.notes USING brin (id); CREATE INDEX n5 ON vault.notes USING gist (body gist_trgm_ops)
+CREATE INDEX n6 ON vault.notes (body text_pattern_ops DESC NULLS LAST, lower(body), (id + 1) DESC, lower(body || body) NULLS FIRST) INCLUDE (code)
+SELECT relname, amname, relnatts, indnatts, indnkeyatts, indkey::text, indoption::text, indexprs IS NULL FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am m ON m.oid = relam WHERE indrelid = 'vault.notes'::regclass
+SELECT relname, attname, pg_get_indexdef(indexrelid, attnum, false), opcname, opcdefault, opcmethod = relam, opcnamespace FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_attribute ON attrelid = c.oid LEFT JOIN pg_opclass o ON o.oid = indclass[attnum - 1] WHERE indrelid = 'vault.notes'::regclass
+CREATE INDEX n7 ON vault.notes (id, id DESC, body text_pattern_ops)
+SELECT indexdef LIKE '%, body text\_pattern\_ops)' FROM pg_indexes WHERE indexname = 'n7'
+SELECT proname, pronamespace, deptype, extname FROM pg_proc p JOIN pg_depend ON classid = 'pg_proc'::regclass AND objid = p.oid JOIN pg_extension e ON e.oid = refobjid WHERE proname IN ('similarity', 'show_trgm')
+DROP TABLE vault.notes; DROP EXTENSION pg_trgm
 DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROCEDURE create_objects
+# A row type is a regtype also without any type of the user's.
+CREATE TABLE branches (id int)
+SELECT reltype::regtype::text, 'branches[]'::regtype::text, 'pg_class'::regtype::text FROM pg_class WHERE relname = 'branches'
+DROP TABLE branches

@@ -10,11 +10,11 @@ import java.util.List;
  */
 public enum BaseTable {
   RELATIONS(
-      "oid oid, relname name, relkind char, reltype oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text, relowner oid, relacl text[]"),
+      "oid oid, relname name, relkind char, reltype oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text, relowner oid, relacl text[], relam oid"),
   COLUMNS(
       "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text, attacl text[], base_type_oid oid, base_type_modifier int4, domain_oid oid"),
   INDEXES(
-      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool, classes oid[]"),
+      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool, classes oid[], column_texts text[]"),
   CONSTRAINTS(
       "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[], confupdtype char, confdeltype char, confdelsetcols int2[], condeferrable bool, condeferred bool, convalidated bool, contypid oid"),
   SEQUENCES(
@@ -40,9 +40,10 @@ public enum BaseTable {
   DEFAULT_GRANTS(
       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]"),
   ROUTINE_DETAILS("oid oid, identity_arguments text, sql_body text, proconfig text[]"),
-  OPERATOR_CLASSES("oid oid, opcname name"),
+  OPERATOR_CLASSES("oid oid, opcname name, opcmethod oid, opcnamespace oid, opcdefault bool"),
   SETTINGS("name text, setting text"),
-  KEYWORDS("word text");
+  KEYWORDS("word text"),
+  AGGREGATES("oid oid, aggkind char, aggnumdirectargs int2");
 
   private final String columns;
 
@@ -55,7 +56,7 @@ public enum BaseTable {
     return this == RELATIONS || this == TYPES || this == ROUTINES || this == GRANTS;
   }
 
-  int getColumnIndex(String name) {
+  public int getColumnIndex(String name) {
     return listColumns().stream().map(ColumnDescriptor::name).toList().indexOf(name);
   }
 

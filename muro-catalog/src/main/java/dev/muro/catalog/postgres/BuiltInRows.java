@@ -4,29 +4,27 @@ import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
-import dev.muro.types.TypeKind;
-import dev.muro.types.function.FunctionDefinition;
 import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.SystemRelations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of the system's own relations, scalar functions and operator classes. Immutable. */
+/**
+ * The rows of the system's own relations with their row types, functions and operator classes.
+ * Immutable.
+ */
 public final class BuiltInRows {
   private static final long FIRST_FUNCTION_OID = 7000;
-  private static final long FIRST_OPERATOR_CLASS_OID = 10_000;
+  private static final long FIRST_ROW_TYPE_OID = 11_000;
   private static final long FIRST_RELATION_OID = 12_000;
-  private static final long SUPERUSER_OID = 10;
+  static final long SUPERUSER_OID = 10;
 
   /** PostgreSQL has syntax for these, or no counterpart. */
   private static final Set<String> UNLISTED_FUNCTIONS =
@@ -43,34 +41,45 @@ public final class BuiltInRows {
           "localtimestamp",
           "user");
 
-  /** By OID minus {@link #FIRST_FUNCTION_OID}. */
-  private static final List<FunctionDefinition> FUNCTIONS =
-      FunctionRegistry.listFunctions().stream()
-          .filter(
-              each -> each.name().matches("[a-z]\\w*") && !UNLISTED_FUNCTIONS.contains(each.name()))
-          .toList();
-
   private static final List<String> RELATION_NAMES = SystemRelations.listQualifiedNames();
 
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
 
-  /** Creates the rows for the columns of the system's relations, by qualified name. */
-  public BuiltInRows(SortedMap<String, List<RowType.Field>> relations) {
+  /**
+   * One of the system's relations.
+   *
+   * @param query null if the node computes the rows
+   */
+  public record Relation(List<RowType.Field> columns, @Nullable String query) {}
+
+  /** Creates the rows for the system's relations, by qualified name. */
+  public BuiltInRows(SortedMap<String, Relation> relations) {
     relations.forEach(this::addRelation);
-    for (int index = 0; index < FUNCTIONS.size(); index++) {
-      addFunction(FIRST_FUNCTION_OID + index, FUNCTIONS.get(index));
+    List<BuiltInFunction> functions =
+        Stream.concat(
+                FunctionRegistry.listFunctions().stream()
+                    .filter(
+                        each ->
+                            each.name().matches("[a-z]\\w*")
+                                && !UNLISTED_FUNCTIONS.contains(each.name()))
+                    .map(each -> BuiltInFunction.of(each.name(), each)),
+                BuiltInFunction.readUnregistered().stream())
+            .toList();
+    for (int index = 0; index < functions.size(); index++) {
+      functions
+          .get(index)
+          .addRows(
+              FIRST_FUNCTION_OID + index,
+              (table, values) -> addSchemaRow(SearchPath.SYSTEM_SCHEMA, table, values));
     }
-    Map<Long, String> classNames = new HashMap<>();
-    for (TypeKind kind : TypeKind.values()) {
-      if (kind.isComparable() && (!kind.isPseudoType() || kind.hasRowType())) {
-        classNames.put(getOperatorClassOid(kind), getOperatorClassName(kind));
-      }
-    }
-    new TreeSet<>(classNames.keySet())
-        .forEach(oid -> addRow(BaseTable.OPERATOR_CLASSES, oid, classNames.get(oid)));
+    BuiltInFunction.SIGNATURE_TYPES.forEach(
+        type -> addType(SearchPath.SYSTEM_SCHEMA, type.oid(), type.sqlName(), "P", 0, 0, 0));
+    OperatorClass.ALL.stream()
+        .filter(each -> !each.usesTrigrams())
+        .forEach(each -> addRow(BaseTable.OPERATOR_CLASSES, each.createRow()));
   }
 
-  List<SqlArray> getRows(BaseTable table) {
+  public List<SqlArray> getRows(BaseTable table) {
     return rows.getOrDefault(table, List.of());
   }
 
@@ -86,65 +95,49 @@ public final class BuiltInRows {
         || (oid >= FIRST_RELATION_OID && oid < FIRST_RELATION_OID + RELATION_NAMES.size());
   }
 
-  /** Adds the relations or the functions to the {@code index} of regclass or regproc. */
-  void addObjects(BaseTable table, ObjectIndex index) {
-    for (SqlArray row : getRows(table)) {
+  /**
+   * Adds {@code objects}, which are rows of {@code table}, to the {@code index} of regclass,
+   * regproc or regtype.
+   */
+  static void addObjects(BaseTable table, List<SqlArray> objects, ObjectIndex index) {
+    for (SqlArray row : objects) {
+      String name = String.valueOf(row.get(1));
+      boolean isArray = table == BaseTable.TYPES && name.startsWith("_");
       index.addObject(
           String.valueOf(row.get(row.size() - 1)),
-          String.valueOf(row.get(1)),
-          false,
+          isArray ? name.substring(1) : name,
+          isArray,
           Long.parseLong(String.valueOf(row.get(0))));
     }
   }
 
-  /** Returns the default B-tree class for keys of {@code kind}. */
-  static long getOperatorClassOid(TypeKind kind) {
-    String name = getOperatorClassName(kind);
-    return FIRST_OPERATOR_CLASS_OID
-        + Arrays.stream(TypeKind.values())
-            .takeWhile(other -> !getOperatorClassName(other).equals(name))
-            .count();
-  }
-
-  private static String getOperatorClassName(TypeKind kind) {
-    if (kind.isArray()) {
-      return "array_ops";
-    }
-    return switch (kind) {
-          case VARCHAR -> "text";
-          case CIDR -> "inet";
-          case ENUM -> "enum";
-          case COMPOSITE, RECORD -> "record";
-          case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> "oid";
-          default -> kind.getCatalogName();
-        }
-        + "_ops";
-  }
-
-  private void addRelation(String qualifiedName, List<RowType.Field> columns) {
+  private void addRelation(String qualifiedName, Relation relation) {
+    List<RowType.Field> columns = relation.columns();
     if (!RELATION_NAMES.contains(qualifiedName)) {
       return;
     }
     String schema = qualifiedName.substring(0, qualifiedName.indexOf('.'));
     String name = qualifiedName.substring(schema.length() + 1);
     long oid = getRelationOid(qualifiedName);
-    long schemaOid = schema.equals(SearchPath.SYSTEM_SCHEMA) ? 11 : 13_000;
-    String kind = SystemRelations.isView(schema, name) ? "v" : "r";
-    addRow(
+    long typeOid = FIRST_ROW_TYPE_OID + 2L * RELATION_NAMES.indexOf(qualifiedName);
+    boolean isView = SystemRelations.isView(schema, name);
+    addSchemaRow(
+        schema,
         BaseTable.RELATIONS,
         oid,
         name,
-        kind,
-        0,
+        isView ? "v" : "r",
+        typeOid,
         columns.size(),
         0,
         false,
         false,
-        null,
+        isView && relation.query() != null ? " " + relation.query() + ";" : null,
         SUPERUSER_OID,
         null,
-        schemaOid,
-        schema);
+        isView ? 0 : CatalogRows.HEAP_METHOD_OID);
+    addType(schema, typeOid, name, "C", 0, typeOid + 1, oid);
+    addType(schema, typeOid + 1, "_" + name, "A", typeOid, 0, 0);
     for (int index = 0; index < columns.size(); index++) {
       SqlType type = columns.get(index).type();
       addRow(
@@ -165,32 +158,40 @@ public final class BuiltInRows {
     }
   }
 
-  private void addFunction(long oid, FunctionDefinition function) {
-    List<TypeKind> kinds = function.parameterKinds();
-    String arguments = kinds.stream().map(TypeKind::getSqlName).collect(Collectors.joining(", "));
-    addRow(
-        BaseTable.ROUTINES,
+  private void addType(
+      String schema,
+      long oid,
+      String name,
+      String category,
+      long elementOid,
+      long arrayOid,
+      long relationOid) {
+    addSchemaRow(
+        schema,
+        BaseTable.TYPES,
         oid,
-        function.name(),
-        "f",
-        "internal",
-        function.resultKind().getOid(),
-        false,
-        function.volatility().name().substring(0, 1).toLowerCase(Locale.ROOT),
-        function.isStrict(),
-        false,
-        SqlArray.of(kinds.stream().map(kind -> (long) kind.getOid()).toList()),
-        null,
-        null,
-        null,
-        function.name(),
-        arguments,
-        function.resultKind().getSqlName(),
+        name,
+        category.equals("P") ? 4 : -1,
+        elementOid,
+        arrayOid,
+        category,
+        !schema.equals(SearchPath.SYSTEM_SCHEMA),
         SUPERUSER_OID,
+        0,
+        -1,
+        false,
         null,
-        11,
-        SearchPath.SYSTEM_SCHEMA);
-    addRow(BaseTable.ROUTINE_DETAILS, oid, arguments, null, null);
+        relationOid);
+  }
+
+  /** Adds a row, with the columns of {@code schema} if {@code table} has them. */
+  private void addSchemaRow(String schema, BaseTable table, @Nullable Object... values) {
+    List<@Nullable Object> row = new ArrayList<>(Arrays.asList(values));
+    if (table.hasSchemaColumns()) {
+      row.add(schema.equals(SearchPath.SYSTEM_SCHEMA) ? 11 : 13_000);
+      row.add(schema);
+    }
+    addRow(table, row.toArray());
   }
 
   private void addRow(BaseTable table, @Nullable Object... values) {

@@ -62,11 +62,13 @@ final class CatalogRows {
           Map.entry("pg_constraint", 2606L),
           Map.entry("pg_language", 2612L),
           Map.entry("pg_namespace", 2615L),
+          Map.entry("pg_opclass", 2616L),
           Map.entry("pg_rewrite", 2618L),
           Map.entry("pg_trigger", 2620L),
           Map.entry("pg_opfamily", 2753L),
           Map.entry("pg_extension", 3079L));
   static final long PUBLIC_SCHEMA_OID = 2200;
+  static final long HEAP_METHOD_OID = 2;
   private static final long CHECK_INTERVAL_BYTES = 128 * 1024;
 
   private final Catalog catalog;
@@ -198,7 +200,8 @@ final class CatalogRows {
             || !Triggers.listTriggers(catalog, table.name()).isEmpty(),
         null,
         access.getOwnerId(SecuredObject.ofTable(table.name())),
-        access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT));
+        access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT),
+        HEAP_METHOD_OID);
     for (int index = 0; index < table.columns().size(); index++) {
       ColumnDescriptor column = table.columns().get(index);
       if (!column.hidden()) {
@@ -297,7 +300,7 @@ final class CatalogRows {
         0);
   }
 
-  private void addPlainColumn(
+  void addPlainColumn(
       long relationOid, int index, String name, SqlType type, @Nullable SqlArray acl) {
     addColumn(
         relationOid,
@@ -311,44 +314,11 @@ final class CatalogRows {
     long oid = getRelationOid(index.name());
     List<Integer> keys = Definitions.listDeclaredKeys(table, index);
     boolean isPrimaryKey = Definitions.isPrimaryKey(table, index);
-    addRow(
-        BaseTable.RELATIONS,
-        oid,
-        index.name(),
-        "i",
-        0,
-        keys.size(),
-        0,
-        false,
-        false,
-        definitions.formatIndex(table, index),
-        access.getOwnerId(SecuredObject.ofTable(table.name())),
-        null);
-    for (int position = 0; position < keys.size(); position++) {
-      ColumnDescriptor key =
-          index.describeKeys(table).get(index.columns().indexOf(keys.get(position)));
-      addPlainColumn(oid, position, key.name(), key.type(), null);
-    }
-    addRow(
-        BaseTable.INDEXES,
-        oid,
-        getRelationOid(table.name()),
-        index.unique(),
-        isPrimaryKey,
-        toColumnNumbers(table, keys),
-        toArray(keys, column -> Definitions.isDescending(index, column) ? 3L : 0L),
-        index.expressions().isEmpty()
-            ? null
-            : index.expressions().stream()
-                .map(key -> definitions.formatExpression(table, key))
-                .collect(Collectors.joining(", ")),
-        index.predicate() == null ? null : definitions.formatExpression(table, index.predicate()),
-        index.isValid(),
-        toArray(
-            keys,
-            column ->
-                BuiltInRows.getOperatorClassOid(
-                    index.describeKeys(table).get(index.columns().indexOf(column)).type().kind())));
+    new IndexRows(this, table, index)
+        .addRows(
+            oid,
+            getRelationOid(table.name()),
+            access.getOwnerId(SecuredObject.ofTable(table.name())));
     if (index.constraint()) {
       addConstraint(
           table,
@@ -438,7 +408,8 @@ final class CatalogRows {
         false,
         " " + viewFormatter.apply(view) + ";",
         access.getOwnerId(SecuredObject.ofTable(view.name())),
-        access.formatAcl(SecuredObject.ofTable(view.name()), Grant.WHOLE_OBJECT));
+        access.formatAcl(SecuredObject.ofTable(view.name()), Grant.WHOLE_OBJECT),
+        0);
     for (int index = 0; index < view.columnNames().size(); index++) {
       addPlainColumn(
           oid,
@@ -464,7 +435,8 @@ final class CatalogRows {
         false,
         null,
         access.getOwnerId(SecuredObject.of(sequence)),
-        access.formatAcl(SecuredObject.of(sequence), Grant.WHOLE_OBJECT));
+        access.formatAcl(SecuredObject.of(sequence), Grant.WHOLE_OBJECT),
+        0);
     addRow(
         BaseTable.SEQUENCES,
         oid,
@@ -535,7 +507,8 @@ final class CatalogRows {
         false,
         null,
         access.getOwnerId(new SecuredObject(SecuredObject.Kind.TYPE, type.name())),
-        null);
+        null,
+        0);
     for (int index = 0; index < fields.size(); index++) {
       addPlainColumn(oid, index, fields.get(index).name(), fields.get(index).type(), null);
     }
@@ -575,7 +548,7 @@ final class CatalogRows {
     return toArray(columns, column -> column < 0 ? 0L : table.computeColumnNumber(column));
   }
 
-  private static <T> SqlArray toArray(List<T> elements, Function<T, Object> mapper) {
+  static <T> SqlArray toArray(List<T> elements, Function<T, Object> mapper) {
     return SqlArray.of(elements.stream().map(mapper).toList());
   }
 

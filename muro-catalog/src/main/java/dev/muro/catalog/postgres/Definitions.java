@@ -273,24 +273,36 @@ public record Definitions(Catalog catalog, SearchPath path) {
     return index.equals(table.findUniqueIndex(table.primaryKey()).orElseThrow());
   }
 
-  static boolean isDescending(IndexDescriptor index, int column) {
+  private static boolean isDescending(IndexDescriptor index, int column) {
     return index.descending().get(index.columns().indexOf(column));
   }
 
-  String formatIndex(TableDescriptor table, IndexDescriptor index) {
+  /** Returns the values of the keys of {@code index} that the user declared. */
+  static List<Expression> listKeyValues(TableDescriptor table, IndexDescriptor index) {
     List<Expression> keys = index.listKeys(table);
+    return index.isInverted()
+        ? Expressions.getChildren(keys.getFirst())
+        : listDeclaredKeys(table, index).stream()
+            .map(column -> keys.get(index.columns().indexOf(column)))
+            .toList();
+  }
+
+  /** Returns the operator class and the order that follow each of {@link #listKeyValues}. */
+  static List<String> listKeyClauses(TableDescriptor table, IndexDescriptor index) {
     IndexOptions options = index.options();
-    List<Integer> declared = listDeclaredKeys(table, index);
+    return options == null
+        ? listDeclaredKeys(table, index).stream()
+            .map(column -> isDescending(index, column) ? " DESC" : "")
+            .toList()
+        : options.keyClauses().subList(0, listKeyValues(table, index).size());
+  }
+
+  String formatIndex(TableDescriptor table, IndexDescriptor index) {
+    IndexOptions options = index.options();
+    List<String> clauses = listKeyClauses(table, index);
     List<String> items = new ArrayList<>();
-    for (Expression key :
-        index.isInverted()
-            ? Expressions.getChildren(keys.getFirst())
-            : declared.stream().map(column -> keys.get(index.columns().indexOf(column))).toList()) {
-      String clause =
-          options != null
-              ? options.keyClauses().get(items.size())
-              : isDescending(index, declared.get(items.size())) ? " DESC" : "";
-      items.add(formatIndexKey(table, key) + clause);
+    for (Expression key : listKeyValues(table, index)) {
+      items.add(formatIndexKey(table, key) + clauses.get(items.size()));
     }
     return "CREATE %sINDEX %s ON %s USING %s (%s)%s%s"
         .formatted(
@@ -320,7 +332,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
         : " ON " + event + " " + action.name().replace('_', ' ');
   }
 
-  private String formatIndexKey(TableDescriptor table, Expression key) {
+  String formatIndexKey(TableDescriptor table, Expression key) {
     String text = formatExpression(table, key);
     if (key.type().kind() == TypeKind.JSON) {
       // An earlier release has created the index, which compares in this way.
@@ -328,7 +340,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
     }
     Expression value = removeImplicitCast(key);
     return value instanceof Expression.ColumnReference
-            || (value instanceof Expression.Call && text.endsWith(")"))
+            || (value instanceof Expression.Call && text.endsWith(")") && !text.startsWith("("))
         ? text
         : "(" + text + ")";
   }

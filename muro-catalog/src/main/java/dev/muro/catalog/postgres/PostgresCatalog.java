@@ -1,8 +1,8 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.LongNames;
-import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Authorizer;
@@ -200,22 +200,24 @@ public final class PostgresCatalog implements CatalogAccess {
                 Schemas.splitName(catalog, name).name(),
                 false,
                 oid);
-    if (viewFormatter != null && (kind == TypeKind.REGCLASS || kind == TypeKind.REGPROC)) {
-      viewFormatter
-          .getBuiltInRows()
-          .addObjects(kind == TypeKind.REGCLASS ? BaseTable.RELATIONS : BaseTable.ROUTINES, index);
+    if (viewFormatter != null && kind != TypeKind.REGNAMESPACE) {
+      BuiltInRows.addObjects(
+          getBaseTable(kind), viewFormatter.getBuiltInRows().getRows(getBaseTable(kind)), index);
     }
     switch (kind) {
       case REGCLASS -> {
         CatalogRows.SYSTEM_RELATION_OIDS.forEach(addSystemName);
         getRows().getRelationOids().forEach(addUserName);
+        catalog
+            .listObjects(CompositeDescriptor.class)
+            .forEach(
+                type ->
+                    addUserName.accept(type.name(), (long) getRows().getTypeOid(type.toSqlType())));
       }
       case REGNAMESPACE -> getRows().getSchemaOids().forEach(addSystemName);
       case REGPROC -> {
         addSystemName.accept("array_in", ARRAY_IN_OID);
-        for (RoutineDescriptor routine : catalog.listObjects(RoutineDescriptor.class)) {
-          addUserName.accept(routine.name(), getRows().getRoutineOid(routine.getSignature()));
-        }
+        BuiltInRows.addObjects(BaseTable.ROUTINES, getRows().getRows(BaseTable.ROUTINES), index);
       }
       default -> {
         TypeOids oids = new TypeOids(catalog);
@@ -233,6 +235,14 @@ public final class PostgresCatalog implements CatalogAccess {
       }
     }
     return index;
+  }
+
+  private static BaseTable getBaseTable(TypeKind kind) {
+    return switch (kind) {
+      case REGCLASS -> BaseTable.RELATIONS;
+      case REGPROC -> BaseTable.ROUTINES;
+      default -> BaseTable.TYPES;
+    };
   }
 
   private CatalogRows getRows() {

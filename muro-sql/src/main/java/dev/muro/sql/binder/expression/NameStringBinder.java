@@ -1,6 +1,9 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -25,6 +28,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the strings that name objects. As in PostgreSQL, a literal is resolved when its statement
@@ -95,7 +99,10 @@ record NameStringBinder(BindContext context) {
     QualifiedName resolved = context.getNames().resolveRelation(original);
     boolean isStored = context.isInViewText() || context.isSchemaChange();
     if (NameResolver.isUserObject(resolved)) {
-      if (!context.getNames().getCatalog().containsName(resolved.name())) {
+      Catalog catalog = context.getNames().getCatalog();
+      if (!catalog.containsName(resolved.name())
+          && !(UserType.findType(catalog, resolved.name()).orElse(null)
+              instanceof CompositeDescriptor)) {
         context.requireCreatedRelation(resolved.name());
       } else if (isStored) {
         context.getNamedRelations().add(resolved.name());
@@ -111,8 +118,9 @@ record NameStringBinder(BindContext context) {
   }
 
   /**
-   * Returns {@code type}, a result of {@code pg_typeof}, so that an enum's name is qualified where
-   * the reader's path does not find it. A check or default cannot read the catalog for that.
+   * Returns {@code type}, a result of {@code pg_typeof}, so that the name of a user's type is
+   * qualified where the reader's path does not find it. A check or default cannot read the catalog
+   * for that.
    */
   Expression qualifyTypeName(Expression result) {
     Expression type = Expressions.rewrite(result, this::useCatalogOid);
@@ -121,7 +129,7 @@ record NameStringBinder(BindContext context) {
             || !(context.isSchemaChange()
                 || (context.getNames().getSearchPath().includesUserSchema()
                     && Schemas.listCreatedNames(context.getNames().getCatalog()).isEmpty()));
-    return mayBeHidden && Expressions.containsNode(type, NameStringBinder::isEnumOid)
+    return mayBeHidden && Expressions.containsNode(type, this::isUserTypeOid)
         ? new SystemCatalogBinder(context)
             .castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())
         : type;
@@ -131,21 +139,26 @@ record NameStringBinder(BindContext context) {
   private Expression useCatalogOid(Expression node) {
     if (!(node instanceof Expression.Constant constant
         && node.type().kind() == TypeKind.REGTYPE
-        && constant.getValue() instanceof NamedOid value
-        && SqlType.findByOid((int) value.oid()).isEmpty())) {
+        && constant.getValue() instanceof NamedOid value)) {
       return node;
     }
-    Integer oid =
-        new TypeOids(context.getNames().getCatalog())
-            .findOid(value.name().replaceFirst("\\[]$", ""));
+    Integer oid = findCatalogOid(value);
     return oid == null
         ? node
         : Expression.Constant.of(new NamedOid(oid + (value.oid() & 1), value.name()), node.type());
   }
 
-  private static boolean isEnumOid(Expression node) {
+  private boolean isUserTypeOid(Expression node) {
     return node instanceof Expression.Constant constant
+        && node.type().kind() == TypeKind.REGTYPE
         && constant.getValue() instanceof NamedOid value
-        && value.oid() >= EnumType.FIRST_OID;
+        && (value.oid() >= EnumType.FIRST_OID || findCatalogOid(value) != null);
+  }
+
+  private @Nullable Integer findCatalogOid(NamedOid type) {
+    return SqlType.findByOid((int) type.oid()).isPresent()
+        ? null
+        : new TypeOids(context.getNames().getCatalog())
+            .findOid(type.name().replaceFirst("\\[]$", ""));
   }
 }

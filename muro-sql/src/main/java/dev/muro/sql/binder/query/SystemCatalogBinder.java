@@ -9,6 +9,7 @@ import dev.muro.catalog.access.SecuredObject;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
+import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlResources;
 import dev.muro.sql.ast.Expr;
@@ -28,11 +29,14 @@ import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.routine.VariableTypeResolver;
 import dev.muro.sql.parser.SqlParser;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.NameString;
+import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.CatalogFunctions;
@@ -64,7 +68,7 @@ public record SystemCatalogBinder(BindContext context) {
   public static final Set<BaseTable> SCHEMA_TABLES =
       Set.copyOf(
           EnumSet.complementOf(
-              EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS, BaseTable.OPERATOR_CLASSES)));
+              EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS, BaseTable.AGGREGATES)));
 
   /** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
@@ -97,8 +101,8 @@ public record SystemCatalogBinder(BindContext context) {
     }
   }
 
-  static Set<String> getRelationNames() {
-    return VIEWS.keySet();
+  static Map<String, ViewDescriptor> getRelations() {
+    return VIEWS;
   }
 
   /** Returns whether a routine that contains {@code word} may read the system catalog. */
@@ -348,6 +352,7 @@ public record SystemCatalogBinder(BindContext context) {
             && source != type.kind()
             && Casts.canCast(source, type.kind(), CastContext.EXPLICIT)
             && (type.kind() != TypeKind.REGTYPE
+                || !namesBuiltInType(value)
                 || !UserType.listTypes(context.getNames().getCatalog()).isEmpty());
     if (!needsCatalog) {
       return context.getBuilder().cast(value, type);
@@ -358,6 +363,24 @@ public record SystemCatalogBinder(BindContext context) {
     return value instanceof Expression.Constant && source == TypeKind.UNKNOWN
         ? CatalogFunctions.buildLiteralCast(text, type, context.getNames().getRelationPath())
         : CatalogFunctions.buildCast(text, type);
+  }
+
+  /** Any other value may denote the row type of a relation. */
+  private static boolean namesBuiltInType(Expression value) {
+    if (!(value instanceof Expression.Constant constant)) {
+      return false;
+    }
+    if (constant.getValue() == null) {
+      return true;
+    }
+    try {
+      String text = String.valueOf(constant.getValue());
+      return TextFormat.parse(text, SqlType.of(TypeKind.REGTYPE), EvaluationContext.EMPTY)
+              instanceof NamedOid type
+          && !type.name().equals(Long.toString(type.oid()));
+    } catch (MuroException _) {
+      return false;
+    }
   }
 
   private boolean namesUserRelation(Expression value) {

@@ -7,7 +7,7 @@ CREATE VIEW pg_catalog.pg_default_acl AS TABLE muro_catalog.default_grants;
 
 CREATE VIEW pg_catalog.pg_class AS
   SELECT oid, relname, schema_oid relnamespace, reltype, 0::oid reloftype, relowner,
-    CASE relkind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END::oid relam, 0::oid reltablespace, 0 relpages,
+    relam, 0::oid reltablespace, 0 relpages,
     '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, CASE WHEN schema_name LIKE 'pg\_temp%' THEN 't' ELSE 'p' END::"char" relpersistence, relkind, relnatts,
     relchecks, false relhasrules, relhastriggers, false relhassubclass, false relrowsecurity, false relforcerowsecurity,
     'd'::"char" relreplident, false relispartition, relacl, NULL::text[] reloptions, NULL::text relpartbound,
@@ -27,7 +27,7 @@ CREATE VIEW pg_catalog.pg_attrdef AS
   WHERE default_text IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_index AS
-  SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(keys)::int2 indnkeyatts, indisunique,
+  SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(options)::int2 indnkeyatts, indisunique,
     false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, indisvalid,
     true indisready, true indislive, false indisreplident, array_to_string(keys, ' ')::int2vector indkey,
     array_to_string(options, ' ')::int2vector indoption,
@@ -51,7 +51,9 @@ CREATE VIEW pg_catalog.pg_type AS
   FROM muro_catalog.types;
 
 CREATE VIEW pg_catalog.pg_opclass AS
-  SELECT oid, 403::oid opcmethod, opcname, 11::oid opcnamespace, 10::oid opcowner, true opcdefault, 2616::oid tableoid FROM muro_catalog.operator_classes;
+  SELECT oid, opcmethod, opcname, opcnamespace, 10::oid opcowner, opcdefault FROM muro_catalog.operator_classes;
+
+CREATE VIEW pg_catalog.pg_aggregate AS SELECT oid::regproc aggfnoid, aggkind, aggnumdirectargs FROM muro_catalog.aggregates;
 
 CREATE VIEW pg_catalog.pg_enum AS TABLE muro_catalog.enum_labels;
 
@@ -63,7 +65,7 @@ CREATE VIEW pg_catalog.pg_depend AS
   SELECT 1259::oid classid, seqrelid objid, 0 objsubid, 1259::oid refclassid, owner_oid refobjid, owner_column refobjsubid,
     CASE WHEN is_identity THEN 'i' ELSE 'a' END::"char" deptype
   FROM muro_catalog.sequences WHERE owner_oid IS NOT NULL
-  UNION ALL SELECT classid, objid, 0, refclassid, refobjid, 0, 'n' FROM muro_catalog.dependencies
+  UNION ALL SELECT classid, objid, 0, refclassid, refobjid, 0, CASE refclassid WHEN 3079 THEN 'e' ELSE 'n' END::"char" FROM muro_catalog.dependencies
   UNION ALL SELECT 2606, oid, 0, 1259, conrelid, 0, 'a' FROM muro_catalog.constraints WHERE conrelid <> 0 AND contype <> 't'
   UNION ALL SELECT 2606, oid, 0, 1259, confrelid, 0, 'n' FROM muro_catalog.constraints WHERE contype = 'f'
   UNION ALL SELECT 2606, oid, 0, 1259, conindid, 0, 'n' FROM muro_catalog.constraints WHERE contype = 'f'
@@ -90,7 +92,8 @@ CREATE VIEW pg_catalog.pg_description AS TABLE muro_catalog.comments;
 
 CREATE VIEW pg_catalog.pg_settings AS TABLE muro_catalog.settings;
 
-CREATE VIEW pg_catalog.pg_am (oid, amname, amhandler, amtype) AS VALUES (2::oid, 'heap'::name, 0::oid, 't'::"char"), (403, 'btree', 0, 'i');
+CREATE VIEW pg_catalog.pg_am (oid, amname, amhandler, amtype) AS VALUES (2::oid, 'heap'::name, 0::oid, 't'::"char"), (403, 'btree', 0, 'i'),
+  (405, 'hash', 0, 'i'), (783, 'gist', 0, 'i'), (2742, 'gin', 0, 'i'), (3580, 'brin', 0, 'i');
 
 CREATE VIEW pg_catalog.pg_tablespace AS
   SELECT column1::oid oid, column2::name spcname, 10::oid spcowner, NULL::text[] spcacl, NULL::text[] spcoptions
@@ -238,7 +241,7 @@ CREATE VIEW information_schema.sequences AS
     2 numeric_precision_radix, 0 numeric_scale, seqstart::varchar start_value, seqmin::varchar minimum_value,
     seqmax::varchar maximum_value, seqincrement::varchar increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) cycle_option
   FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid WHERE NOT is_identity
-    AND (pg_has_role(relowner, 'USAGE') OR has_sequence_privilege(oid, 'SELECT, UPDATE, USAGE'));
+    AND (pg_has_role(relowner, 'USAGE') OR has_sequence_privilege(seqrelid, 'SELECT, UPDATE, USAGE'));
 
 CREATE VIEW information_schema.routines AS
   SELECT current_database() routine_catalog, schema_name routine_schema, proname routine_name,
@@ -255,7 +258,7 @@ CREATE FUNCTION pg_get_viewdef(_oid regclass, _pretty bool = false) RETURNS text
   RETURN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'v');
 CREATE FUNCTION pg_get_indexdef(_oid oid, _column int = 0, _pretty bool = false) RETURNS text
   RETURN CASE _column WHEN 0 THEN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'i')
-    ELSE (SELECT attname::text FROM muro_catalog.columns WHERE attrelid = _oid AND attnum = _column) END;
+    ELSE (SELECT coalesce(column_texts[_column], '') FROM muro_catalog.indexes WHERE indexrelid = _oid) END;
 CREATE FUNCTION pg_get_constraintdef(_oid oid, _pretty bool = false) RETURNS text
   RETURN regexp_replace((SELECT definition FROM muro_catalog.constraints WHERE oid = _oid),
     '^CHECK \(\((.*)\)\)$', CASE WHEN _pretty THEN 'CHECK (\1)' ELSE 'CHECK ((\1))' END);
