@@ -43,6 +43,21 @@ class SavepointLockTest extends WireTestBase {
     assertThat(runBatch("ROLLBACK TO optional", "COMMIT")).endsWith("error(40001) ready(I)");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "RELEASE fetch_step", "SAVEPOINT work_step"})
+  void olderCursorKeepsTheLocksOfItsPage(String step) throws Exception {
+    executeSql("INSERT INTO wallets VALUES (4, 100)");
+    runBatch(
+        "DECLARE due CURSOR FOR SELECT id FROM wallets WHERE id IN (2, 3) ORDER BY id FOR UPDATE");
+    runBatch("SAVEPOINT item", "SAVEPOINT fetch_step", "FETCH due", step);
+    runUntilTimeout("DO $$ BEGIN DELETE FROM wallets WHERE id = 4; LOOP END LOOP; END $$");
+    assertThat(runBatch("ROLLBACK TO item", "FETCH due")).contains("tag(FETCH 1)");
+
+    executeSql("UPDATE wallets SET balance = 7 WHERE id = 4");
+    assertSqlState("55P03", "SELECT FROM wallets WHERE id = 3 FOR UPDATE NOWAIT");
+    runBatch("ROLLBACK");
+  }
+
   @Test
   void undoneDeltaReleasesItsRow() throws Exception {
     runBatch("UPDATE wallets SET balance = balance + 1 WHERE id = 2", "SAVEPOINT inner_step");

@@ -170,6 +170,11 @@ final class Portal {
     isComplete = true;
   }
 
+  /** Returns whether it has started, and may return further rows. */
+  boolean isOpen() {
+    return result != null && !isComplete;
+  }
+
   long estimateParameterBytes() {
     return Arrays.stream(parameters).mapToLong(Values::estimateHeapBytes).sum();
   }

@@ -174,6 +174,7 @@ final class PortalExecutor {
     if (usesEngine) {
       // The tag and its row count are results too.
       transactions.recordUnconfirmedRows();
+      objects.getCursorLocks().retainLocks(transactions);
     }
     portal.setOutputNumber(transactions.getOutputNumber());
     if (syntax instanceof Statement.Fetch fetch) {
@@ -473,6 +474,7 @@ final class PortalExecutor {
         }
         portal.replaceResult(new FailedResult(() -> error));
       }
+      objects.getCursorLocks().retainLocks(transactions);
     }
   }
 

@@ -42,6 +42,7 @@ final class SessionObjects {
   /** The operators of a suspended query, with the batches of narrow rows that no account has. */
   private static final long EXECUTION_HEAP_BYTES = 256 * 1024;
 
+  private final CursorLocks cursorLocks = new CursorLocks();
   private final NameTable<ClientStatement> statements =
       new NameTable<>(
           "prepared statement",
@@ -95,6 +96,10 @@ final class SessionObjects {
 
   TemporarySchema getTemporarySchema() {
     return temporarySchema;
+  }
+
+  CursorLocks getCursorLocks() {
+    return cursorLocks;
   }
 
   SessionLocks getLocks() {
@@ -302,6 +307,7 @@ final class SessionObjects {
   void endTransaction() {
     temporarySchema.undoDiscard();
     heldCursors.closeUncommitted();
+    cursorLocks.endTransaction();
     locks.releaseTransactionLocks(0);
   }
 

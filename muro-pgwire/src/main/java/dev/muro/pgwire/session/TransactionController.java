@@ -491,7 +491,7 @@ final class TransactionController {
       EngineSavepoint innermost =
           savepoint.engineSavepoint == null ? initialSavepoint : savepoint.engineSavepoint;
       if (kind == FailureKind.INTERRUPTION && transaction != null && innermost != null) {
-        innermost.releaseLocks();
+        objects.getCursorLocks().releaseLocks(savepoint, innermost);
       }
       objects.getLocks().releaseTransactionLocks(savepoint.advisoryLockCount);
       // The engine's transaction stays open for ROLLBACK TO.
