@@ -227,6 +227,12 @@ final class ChannelConnection implements ClientConnection {
     }
   }
 
+  /** Closes the connection, and ends a running statement, which would not notice that. */
+  void handleSilentHost() {
+    disconnectListener.run();
+    close();
+  }
+
   private void readAhead(boolean mayGrow) {
     input.readAhead(mayGrow);
     if (input.hasEnded()) {

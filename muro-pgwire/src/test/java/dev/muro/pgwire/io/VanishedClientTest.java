@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.muro.common.CLibrary;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,6 +14,9 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,37 @@ class VanishedClientTest {
 
       assertThat(SilentPeers.countUnansweredPackets(toSlowClient)).isLessThan(2);
       assertThat(SilentPeers.countUnansweredPackets(slowClient)).isZero();
+    }
+  }
+
+  /** The session neither reads nor writes, as during a long statement of a pipeline. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(60)
+  void busySessionLearnsThatItsOutputIsUnanswered() throws Exception {
+    CompletableFuture<Void> hostVanished = new CompletableFuture<>();
+    CountDownLatch disconnected = new CountDownLatch(1);
+    CompletableFuture<Void> testEnded = new CompletableFuture<>();
+    try (SocketListener listener =
+            new SocketListener(
+                new InetSocketAddress("127.0.0.1", 0),
+                1,
+                ResourceControls.createUnlimited(),
+                connection -> {
+                  connection.setDisconnectListener(disconnected::countDown);
+                  connection.setHoldsLocks(true);
+                  hostVanished.join();
+                  connection.write(new byte[1], 1);
+                  testEnded.join();
+                },
+                _ -> {});
+        SocketChannel client = SocketChannel.open(listener.getAddress())) {
+      dropAllInput(client);
+      hostVanished.complete(null);
+
+      assertThat(disconnected.await(40, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      testEnded.complete(null);
     }
   }
 
