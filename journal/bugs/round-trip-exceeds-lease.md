@@ -16,6 +16,27 @@ before the first voter could recover from the leaseholder. A leader of five now 
 No failover is possible then anyway.
 
 Requests over such links get longer timeouts too. On three real nodes with emulated round trips of 1 s, an update took 1.5 s at the leader's site and 2.1 s at another.
-No lease covers round trips above 1.5 s, since a cut-off site must stop serving within 2 s. `SlowLinkTest.groupCommitsAtRoundTripsOfTwoSeconds` shows that as an expected failure.
 
-**Tests.** `SlowLinkTest`, `BlockedMajorityTest.roundTripsTakeOneSecond` and `RaftSimulationTest.staysSafeAndResumesOnSlowLinks`.
+## Round trips above 1.5 s
+
+**Found by** the review of that fix. `groupCommitsAtRoundTripsOfTwoSeconds` had no leaseholder after 60 s.
+
+**Cause.** The limit had two reasons. A cut-off site must stop serving within 2 s, and a restart must outwait every promise. The first needs only a limit
+on the time since the last answer *arrived*.
+
+| Option for the second | Verdict |
+|---|---|
+| Every restart waits 6.1 s | It would use up the 10 s in which a group must serve after a restart during an outage. |
+| The restarted voter fences all others, or else waits 6.1 s | A group of five with a dead voter would always wait. |
+| A marker in `/dev/shm` | A node that moves between two hosts can find an outdated one. |
+| The restarted voter waits 6.1 s before it counts a removed node | Built. It delayed recoveries on fast links, so two cases of `RecoveryTokenTest` failed. The counting node now checks that it cannot have been removed. |
+| [Extended promises](../../docs/internals/replication.md#extended-promises) | Chosen: no new message, and no cost on fast links. |
+
+**Slow disks had the same effect.** With syncs of 0.9 s on all voters, a group never elected another leader: the prompt pre-vote reset the timing that the late
+votes had raised. The next real campaign now keeps the delay of real votes.
+
+**Cost.** Only above 1.52 s: a restarted voter counts 6.1 s later, an unplanned election starts 6.1 s after the last heartbeat, and a clean stop of a follower
+leaves no token. The limit is now 5 s, the time after which a statement is refused. Before `--finalize` it stays 1.5 s, since an earlier release would not follow the rules.
+
+**Tests.** `SlowLinkTest`, `ExtendedLeaseTest`, `RaftSimulationTest.staysSafeUnderRestartsWithExtendedLeases`, `BlockedMajorityTest.roundTripsTakeOneSecond` and `RaftSimulationTest.staysSafeAndResumesOnSlowLinks`.
+Without the rule for probes, `ExtendedLeaseTest` loses an acknowledged entry and 2 of 17 seeds have an invalid lease. Without the rule for tokens, leases overlap.

@@ -18,9 +18,13 @@ final class Candidate implements RoleState {
   private final RaftReplica replica;
   private final GroupLog log;
   private final boolean preVote;
+
+  /** Random, but odd exactly for a pre-vote. */
   private final long campaignId;
 
-  /** Never extended: a voter that restarts relies on its earlier votes expiring. */
+  private final LinkTiming timing;
+
+  /** Never postponed: a voter that restarts relies on its earlier votes expiring. */
   private final long deadlineNanos;
 
   /** Includes this node once its own vote is durable. */
@@ -32,11 +36,15 @@ final class Candidate implements RoleState {
     this.replica = replica;
     this.log = replica.getLog();
     this.preVote = preVote;
-    this.campaignId = replica.getContext().nextRandomLong();
+    this.campaignId = (replica.getContext().nextRandomLong() << 1) + (preVote ? 1 : 0);
+    this.timing = preVote ? replica.getTiming() : replica.grantOwnTiming();
     this.deadlineNanos =
-        replica.getNowNanos()
-            + replica.getTiming().getCampaignTimeoutNanos()
-            + replica.drawJitterNanos();
+        replica.getNowNanos() + timing.getCampaignTimeoutNanos() + replica.drawJitterNanos();
+  }
+
+  /** Returns whether {@code vote} answers a real campaign, and thus has waited for a sync. */
+  static boolean isDurable(VoteGranted vote) {
+    return vote.campaignId() % 2 == 0;
   }
 
   boolean isPreVote() {
@@ -48,7 +56,12 @@ final class Candidate implements RoleState {
     if (preVote) {
       countVote(replica.getSelf());
     } else {
-      log.runAfterSync(() -> countVote(replica.getSelf()));
+      long startNanos = replica.getNowNanos();
+      log.runAfterSync(
+          () -> {
+            replica.recordVoteDelay(replica.getNowNanos() - startNanos);
+            countVote(replica.getSelf());
+          });
     }
   }
 
@@ -62,7 +75,7 @@ final class Candidate implements RoleState {
             log.getLastPosition(),
             replica.getPromises().getReleasedTerm(),
             nowNanos,
-            replica.getTiming());
+            timing.isExtended() ? timing : replica.getTiming().removeExtension());
     for (NodeId voter : log.getConfiguration().getAllVoters()) {
       if (!voter.equals(replica.getSelf()) && !votes.contains(voter)) {
         replica.send(voter, request);
@@ -74,7 +87,7 @@ final class Candidate implements RoleState {
   public void handleMessage(NodeId sender, Message message) {
     if (message instanceof VoteGranted vote) {
       // A vote that is too late for its campaign makes the next one longer.
-      replica.setTiming(LinkTiming.forRoundTrip(replica.getNowNanos() - vote.echoNanos()));
+      replica.setTiming(replica.chooseTiming(replica.getNowNanos() - vote.echoNanos()));
       if (vote.campaignId() == campaignId) {
         countVote(sender);
       }

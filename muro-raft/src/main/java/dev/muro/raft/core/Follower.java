@@ -93,7 +93,7 @@ final class Follower implements RoleState {
     leaderHint = leader;
     if (sendNanos >= echoNanos) {
       echoNanos = sendNanos;
-      echoTiming = replica.getTiming();
+      echoTiming = replica.getExtendedPromises().grantTiming(leader, replica.getTiming());
     }
     replica.getPromises().promiseLease(log.getTerm(), replica.getTiming());
     electionDeadlineNanos =

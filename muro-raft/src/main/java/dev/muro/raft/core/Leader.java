@@ -37,14 +37,6 @@ public final class Leader implements RoleState {
   /** Bounds the delay of the leader's own sync, which must end before the quorum has answered. */
   private static final long MAX_SYNC_DELAY_NANOS = 10_000_000;
 
-  /** A single step of the wall clock ends the lease only until the next heartbeat is answered. */
-  private static final long MAX_LEASE_LAPSE_TICKS = Timing.LEASE_NANOS / Timing.TICK_NANOS;
-
-  /** A quorum has acknowledged a message that was sent at {@code startNanos}. */
-  private record Lease(long startNanos, long endNanos) {
-    static final Lease NONE = new Lease(Long.MIN_VALUE, Long.MIN_VALUE);
-  }
-
   private final RaftReplica replica;
   private final GroupLog log;
   private final NodeId self;
@@ -54,7 +46,7 @@ public final class Leader implements RoleState {
   /** Every other member, and recently removed ones. */
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
 
-  private volatile Lease lease = Lease.NONE;
+  private final LeaderLease lease;
   private long quorumDeadlineNanos;
   private volatile boolean isClosed;
   private volatile @Nullable NodeId transferTarget;
@@ -71,13 +63,6 @@ public final class Leader implements RoleState {
   private long lastUrgentIndex;
   private long syncDelayNanos;
 
-  /**
-   * The recent ticks at which only the wall clock had ended the lease, and the time of the last.
-   */
-  private int leaseLapseTickCount;
-
-  private long lastLeaseLapseNanos;
-
   /** The voter that gets the leadership if it catches up before the deadline. */
   private @Nullable NodeId laggingSuccessor;
 
@@ -90,6 +75,7 @@ public final class Leader implements RoleState {
     this.replica = replica;
     this.log = replica.getLog();
     this.self = replica.getSelf();
+    this.lease = new LeaderLease(replica, replicators);
     this.termStartIndex = log.getLastIndex() + 1;
     this.bulkWindow = new BulkWindow(replica.getCommitIndex());
     this.olderCommitIndex = replica.getCommitIndex();
@@ -99,6 +85,7 @@ public final class Leader implements RoleState {
 
   void start() {
     addReplicators();
+    updateLease();
     append(new Payload.NoOp(), Urgency.URGENT);
   }
 
@@ -110,6 +97,7 @@ public final class Leader implements RoleState {
   /** Appends {@code payload} and returns its index. */
   public long append(Payload payload, Urgency urgency) {
     long index = log.getLastIndex() + 1;
+    Configuration previous = log.getConfiguration();
     log.append(new Entry(index, log.getTerm(), payload), syncDelayNanos);
     bulkWindow.recordAppend(index, log.getSizeBytes(index), replica.getNowNanos());
     if (urgency == Urgency.URGENT) {
@@ -120,6 +108,9 @@ public final class Leader implements RoleState {
     }
     if (payload instanceof Payload.ConfigurationChange) {
       addReplicators();
+      lease.handleConfigurationChange(
+          previous.isJoint() || !previous.voters().equals(log.getConfiguration().voters()));
+      updateLease();
     }
     replica.getContext().scheduleFlush();
     return index;
@@ -131,9 +122,6 @@ public final class Leader implements RoleState {
         replicators.computeIfAbsent(member, node -> new Replicator(replica, node));
       }
     }
-    // The lease needs a quorum of the new configuration.
-    lease = Lease.NONE;
-    updateLease();
   }
 
   /** Returns whether every entry of earlier terms is applied. */
@@ -153,30 +141,27 @@ public final class Leader implements RoleState {
 
   /** Returns whether the lease will last for {@code nanos} without a renewal. Thread-safe. */
   public boolean isLeaseValidFor(long nanos) {
-    Lease current = lease;
-    return replica.getContext().getMonotonicUpperBoundNanos(current.startNanos()) + nanos
-            < current.endNanos()
-        && !isClosed;
+    return lease.isValidFor(nanos) && !isClosed;
   }
 
   /** Returns the latest send time of a message that a quorum has acknowledged. */
   public long getLeaseStartNanos() {
-    return lease.startNanos();
+    return lease.getStartNanos();
   }
 
   /** See {@link dev.muro.raft.RaftGroup#getLeaseDurationNanos}. */
   public long getLeaseDurationNanos() {
-    return lease.endNanos() - lease.startNanos();
+    return lease.getEndNanos() - lease.getStartNanos();
   }
 
   /** See {@link dev.muro.raft.RaftGroup#reserveLease}. */
   public boolean reserveLease(long untilNanos) {
     if (untilNanos > replica.getPromises().getReservedUntilNanos()) {
       long remainingNanos = untilNanos - replica.getNowNanos();
-      long nowBoundNanos = replica.getContext().getMonotonicUpperBoundNanos(lease.startNanos());
+      long nowBoundNanos = replica.getContext().getMonotonicUpperBoundNanos(lease.getStartNanos());
       if (isTransferring()
           || !isLeaseValid()
-          || nowBoundNanos + remainingNanos > lease.endNanos()) {
+          || nowBoundNanos + remainingNanos > lease.getEndNanos()) {
         return false;
       }
     } else if (isTransferring()) {
@@ -313,25 +298,8 @@ public final class Leader implements RoleState {
     }
   }
 
-  /** A follower that restarts keeps its promise, since it waits before it recovers. */
   private void updateLease() {
-    long nowNanos = replica.getNowNanos();
-    long contactNanos =
-        Quorums.computeQuorumValue(
-            log.getConfiguration(),
-            node -> {
-              Replicator replicator = replicators.get(node);
-              return replicator == null ? nowNanos : replicator.getCountableEchoNanos();
-            });
-    if (contactNanos > lease.startNanos()) {
-      long durationNanos = replica.getTiming().getLeaseNanos();
-      for (Replicator replicator : replicators.values()) {
-        if (replicator.getCountableEchoNanos() >= contactNanos) {
-          durationNanos = Math.min(durationNanos, replicator.getLeaseNanos());
-        }
-      }
-      lease = new Lease(contactNanos, contactNanos + durationNanos);
-    }
+    long contactNanos = lease.renewLease();
     quorumDeadlineNanos =
         Math.max(quorumDeadlineNanos, contactNanos + replica.getTiming().getQuorumTimeoutNanos());
   }
@@ -342,10 +310,9 @@ public final class Leader implements RoleState {
     long roundTripNanos =
         computeQuorumDelayNanos(replicator -> replicator.getRecentRoundTripNanos(nowNanos));
     if (roundTripNanos != Long.MAX_VALUE) {
+      LinkTiming timing = replica.chooseTiming(roundTripNanos);
       replica.setTiming(
-          isLeaseNeededForRecovery(nowNanos)
-              ? LinkTiming.LONGEST
-              : LinkTiming.forRoundTrip(roundTripNanos));
+          isLeaseNeededForRecovery(nowNanos) ? timing.max(LinkTiming.LONGEST) : timing);
     }
   }
 
@@ -429,7 +396,9 @@ public final class Leader implements RoleState {
   @Override
   public void handleTick(long nowNanos) {
     boolean transferTimedOut = transferTarget != null && nowNanos >= transferDeadlineNanos;
-    if (nowNanos >= quorumDeadlineNanos || (transferTimedOut && isRemoved())) {
+    boolean cannotCommit =
+        replica.getTiming().isExtended() && !log.getConfiguration().isVoter(self);
+    if (nowNanos >= quorumDeadlineNanos || cannotCommit || (transferTimedOut && isRemoved())) {
       replica.becomeFollower(log.getTerm(), null);
       return;
     }
@@ -437,11 +406,10 @@ public final class Leader implements RoleState {
       transferTarget = null;
       replica.getContext().scheduleFlush();
     }
-    countLeaseLapses(nowNanos);
-    if (transferTarget == null && leaseLapseTickCount > MAX_LEASE_LAPSE_TICKS) {
+    if (lease.detectLapses(nowNanos) && transferTarget == null) {
       NodeId successor = findSuccessor();
       if (successor != null && startTransfer(successor)) {
-        leaseLapseTickCount = 0;
+        lease.resetLapses();
       }
     }
     if (transferTarget == null && hasWorseDiskThanQuorum()) {
@@ -490,16 +458,6 @@ public final class Leader implements RoleState {
         && replicator.getHealth() == NodeHealth.HEALTHY;
   }
 
-  /** A wall clock that runs fast keeps ending the lease, although a quorum answers in time. */
-  private void countLeaseLapses(long nowNanos) {
-    if (!isLeaseValid() && replica.getNowNanos() < lease.endNanos()) {
-      leaseLapseTickCount++;
-      lastLeaseLapseNanos = nowNanos;
-    } else if (nowNanos - lastLeaseLapseNanos > Timing.LEASE_NANOS) {
-      leaseLapseTickCount = 0;
-    }
-  }
-
   /** A comparison, because a transfer gains nothing when all disks are slow or full. */
   private boolean hasWorseDiskThanQuorum() {
     ReplicaContext context = replica.getContext();
@@ -543,16 +501,7 @@ public final class Leader implements RoleState {
     if (replica.getCommitIndex() == log.getLastIndex()) {
       return;
     }
-    long nowNanos = replica.getNowNanos();
-    long index =
-        Quorums.computeQuorumValue(
-            log.getConfiguration(),
-            node -> {
-              Replicator replicator = replicators.get(node);
-              return replicator == null
-                  ? log.getDurableIndex()
-                  : replicator.getCountableMatchIndex(nowNanos);
-            });
+    long index = lease.computeStoredIndex();
     if (index >= termStartIndex) {
       replica.advanceCommitIndex(index);
     }

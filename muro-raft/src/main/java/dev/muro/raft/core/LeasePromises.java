@@ -8,6 +8,7 @@ final class LeasePromises {
   private long promisedTerm;
 
   private long promiseExpiryNanos = Long.MIN_VALUE;
+  private long lastPromiseNanos = Long.MIN_VALUE;
 
   /** The latest term whose leader is known to have given up its lease. */
   private long releasedTerm;
@@ -22,8 +23,18 @@ final class LeasePromises {
   /** Promises the leader of {@code term} not to vote. An earlier, longer promise stays in force. */
   void promiseLease(long term, LinkTiming timing) {
     promisedTerm = term;
-    promiseExpiryNanos =
-        Math.max(promiseExpiryNanos, context.getMonotonicNanos() + timing.getPromiseNanos());
+    lastPromiseNanos = context.getMonotonicNanos();
+    promiseExpiryNanos = Math.max(promiseExpiryNanos, lastPromiseNanos + timing.getPromiseNanos());
+  }
+
+  /**
+   * Returns whether an extended vote must wait, if the leader of {@code knownReleasedTerm} has
+   * given up its lease. A restarted voter may have taken the last leader's lease as proof that the
+   * campaign in which its previous process voted has failed.
+   */
+  boolean forbidsExtendedVote(long knownReleasedTerm) {
+    return promisedTerm > knownReleasedTerm
+        && context.getMonotonicNanos() < lastPromiseNanos + LinkTiming.MAX_PROMISE_NANOS;
   }
 
   /**

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Wait until every vote and acknowledgement of the previous process has expired. Whatever
- *       they elected or committed is then stored on the rest of that quorum.
+ *       they elected or committed is then stored on the rest of that quorum. The other voters
+ *       enforce the longer wait for {@link ExtendedPromises}.
  *   <li>Probe the voters until the replies intersect every such quorum in an intact log: enough
  *       intact voters, or else all voters, since fewer than half of the disks are bad. That holds
  *       only for the current voters, so in that case the nodes outside the group are asked whether

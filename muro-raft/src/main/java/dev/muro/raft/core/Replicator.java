@@ -122,8 +122,9 @@ final class Replicator {
     boolean advanced = acknowledgement.matchIndex() > matchIndex;
     if (acknowledgement.solicited() && acknowledgement.echoNanos() > echoNanos) {
       long excessNanos =
-          Math.min(responseNanos - acknowledgement.echoNanos(), Timing.MAX_LEASE_NANOS)
-              - recentRoundTripNanos;
+          Math.min(
+              responseNanos - acknowledgement.echoNanos() - recentRoundTripNanos,
+              Timing.MAX_LEASE_NANOS);
       recentRoundTripNanos += excessNanos > 0 ? excessNanos / 8 : excessNanos;
     }
     echoNanos = acknowledgement.echoNanos();

@@ -20,9 +20,16 @@ public final class Timing {
   public static final long LEASE_NANOS = MILLISECONDS.toNanos(800);
 
   /**
-   * The longest lease of {@link LinkTiming}. A leader that is cut off must stop serving within 2 s.
+   * The longest lease that a restart outwaits, and the longest time that any lease lasts after its
+   * renewal. A leader that is cut off must stop serving within 2 s.
    */
   static final long MAX_LEASE_NANOS = MILLISECONDS.toNanos(1700);
+
+  /**
+   * The longest lease of {@link ExtendedPromises}, for round trips of 5 s. A statement is refused
+   * after that time, so a slower majority counts as unreachable.
+   */
+  static final long MAX_EXTENDED_LEASE_NANOS = MILLISECONDS.toNanos(5500);
 
   /**
    * How long a follower refuses votes after a leader's message. Exceeds {@link #LEASE_NANOS} even

@@ -174,7 +174,8 @@ final class TokenIssuer {
     List<NodeId> voters = log.getConfiguration().voters();
     List<NodeId> reachable = listReachablePeers();
     if (reachable.size() != RecoveryToken.computeHolderCount(voters)
-        || reachable.size() + 1 >= voters.size()) {
+        || reachable.size() + 1 >= voters.size()
+        || hasExtendedPromiseOutside(reachable)) {
       return;
     }
     // Without a witness, the loss of a holder would keep a returning voter out for the token's
@@ -193,6 +194,12 @@ final class TokenIssuer {
     } else {
       tryRevokeLocally();
     }
+  }
+
+  /** The next process probes only the holders, so no other node may count an extended promise. */
+  private boolean hasExtendedPromiseOutside(List<NodeId> nodes) {
+    return replica.getExtendedPromises().listLeaders().stream()
+        .anyMatch(leader -> !leader.equals(replica.getSelf()) && !nodes.contains(leader));
   }
 
   private boolean isLocal(@Nullable Witness witness) {
@@ -278,7 +285,10 @@ final class TokenIssuer {
               : token.witness();
       // Holders that were chosen among other voters need not form a bare majority with this
       // replica.
-      token = token == null || isValid(token) ? createToken(witness) : null;
+      token =
+          (token == null || isValid(token)) && !hasExtendedPromiseOutside(holders)
+              ? createToken(witness)
+              : null;
       nextSendNanos = replica.getNowNanos();
     }
   }

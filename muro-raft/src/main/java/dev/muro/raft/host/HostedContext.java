@@ -68,6 +68,11 @@ final class HostedContext implements ReplicaContext {
   }
 
   @Override
+  public boolean supportsExtendedPromises() {
+    return host.isVersionActive(9);
+  }
+
+  @Override
   public long getKnownLeaderTerm() {
     return group.getStateMachine().getKnownLeaderTerm();
   }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -27,6 +28,7 @@ final class FaultRun {
   private static final int MAX_GROUP_COUNT = 3;
   private static final int STEP_COUNT = 3000;
   private static final int MAX_ROUND_TRIP_MILLIS = 1300;
+  private static final int MAX_EXTENDED_ROUND_TRIP_MILLIS = 4000;
   private static final Duration STEP = Duration.ofMillis(20);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -42,6 +44,7 @@ final class FaultRun {
   private long nextGroupId = 2;
   private boolean changesGroupsDuringOutages;
   private boolean hasRemovedNode;
+  private boolean keepsVoters;
 
   FaultRun(long seed) {
     this(seed, TestCluster.SMALL_LOG, FaultRun::injectFault);
@@ -65,6 +68,17 @@ final class FaultRun {
   static FaultRun createWithSlowLinks(long seed) {
     FaultRun run = new FaultRun(seed, TestCluster.SMALL_LOG, FaultRun::injectFaultOrChangeLinks);
     run.drawRoundTrips(MAX_ROUND_TRIP_MILLIS);
+    return run;
+  }
+
+  /**
+   * Creates a run whose leases outlast the delay of a restart, and in which a restarted voter
+   * returns to fast links and to a partition.
+   */
+  static FaultRun createWithExtendedLeases(long seed) {
+    FaultRun run = new FaultRun(seed, TestCluster.SMALL_LOG, FaultRun::injectRestartsOnSlowLinks);
+    // Only a voter of five can recover without its leader.
+    run.keepsVoters = seed % 3 == 0;
     return run;
   }
 
@@ -159,7 +173,9 @@ final class FaultRun {
             .filter(follower -> !leader.getConfiguration().isVoter(follower.node()))
             .forEach(follower -> members.remove(follower.node()));
         Collections.shuffle(members, random);
-        changeVoters(leader, members.subList(0, random.nextInt(3, members.size() + 1)));
+        if (!keepsVoters) {
+          changeVoters(leader, members.subList(0, random.nextInt(3, members.size() + 1)));
+        }
       }
       default -> proposeSplit(leader);
     }
@@ -322,6 +338,49 @@ final class FaultRun {
       // An election takes seconds, so more frequent faults would leave no leader.
       default -> {}
     }
+  }
+
+  private void injectRestartsOnSlowLinks(NodeId node) {
+    if (random.nextInt(4) != 0) {
+      return;
+    }
+    int roundTripMillis = random.nextInt(1600, MAX_EXTENDED_ROUND_TRIP_MILLIS);
+    cluster.getNetwork().setMessageDelay((_, _, _, _) -> Duration.ofMillis(roundTripMillis / 2));
+    runWithWrites(Duration.ofSeconds(random.nextInt(8, 30)));
+    List<RaftGroup> leaders = findRunningLeaders();
+    leaders.forEach(this::administerGroup);
+    runWithWrites(Duration.ofMillis(random.nextInt(3000)));
+    oldDisks.put(node, cluster.copyDisk(node));
+
+    // Only the messages to one node, usually a leader, stay slow, and some of its links fail.
+    NodeId distant =
+        Objects.requireNonNullElse(
+            cluster.findLeaseHolder(pickElement(cluster.getGroupIds())), node);
+    cluster
+        .getNetwork()
+        .setMessageDelay(
+            (_, destination, _, _) ->
+                Duration.ofMillis(destination.equals(distant) ? roundTripMillis : 0));
+    List<NodeId> peers = new ArrayList<>(cluster.getNodeIds());
+    peers.removeAll(List.of(node, distant));
+    Collections.shuffle(peers, random);
+    peers
+        .subList(0, random.nextInt(4) == 0 ? 1 : 2)
+        .forEach(peer -> cluster.getNetwork().blockDirection(distant, peer));
+    runWithWrites(Duration.ofSeconds(random.nextInt(12)));
+    if (random.nextInt(4) != 0) {
+      cluster.getNetwork().blockDirection(distant, node);
+    }
+    switch (random.nextInt(4)) {
+      case 0 -> cluster.stopNode(node);
+      case 1 -> injectFault(pickElement(cluster.getNodeIds()));
+      default -> damageDisk(node);
+    }
+    endProcess(node);
+    cluster.startNode(node);
+    runWithWrites(Duration.ofSeconds(8));
+    cluster.getNetwork().setMessageDelay((_, _, _, _) -> Duration.ZERO);
+    cluster.getNetwork().heal();
   }
 
   private void injectRemovalOrOutageFaults(NodeId node) {

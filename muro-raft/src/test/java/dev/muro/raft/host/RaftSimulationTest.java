@@ -60,6 +60,12 @@ final class RaftSimulationTest {
     FaultRun.createWithSlowLinks(seed).run();
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listChangeSeeds")
+  void staysSafeUnderRestartsWithExtendedLeases(long seed) {
+    FaultRun.createWithExtendedLeases(seed).run();
+  }
+
   @Test
   void sameSeedGivesSameTrace() {
     assertThat(new FaultRun(7).run().getSimulation().getTraceHash())

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
 import dev.muro.raft.core.Leader;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The leader chooses its lease from the round trip. The cluster fails a test as soon as leases
@@ -43,14 +43,44 @@ final class SlowLinkTest {
     cluster.commitWrite(ROOT, TIMEOUT.multipliedBy(3));
   }
 
-  @Test
-  @ExpectedFailure(bug = "round-trip-exceeds-lease", message = "lease holder.*not to be null")
-  void groupCommitsAtRoundTripsOfTwoSeconds() {
-    setRoundTrip(2000);
+  @ParameterizedTest
+  @ValueSource(ints = {1600, 2000, 3000, 5000})
+  void groupCommitsWithAnExtendedLease(int roundTripMillis) {
+    setRoundTrip(roundTripMillis);
     cluster.runFor(ofSeconds(60));
 
-    assertThat(cluster.findLeaseHolder(ROOT)).as("lease holder").isNotNull();
+    NodeId leader = cluster.findLeaseHolder(ROOT);
+    assertThat(leader).as("lease holder").isNotNull();
     cluster.commitWrite(ROOT, TIMEOUT);
+    assertThat(cluster.tryRunUntil(() -> cluster.findLeaseHolder(ROOT) == null, TIMEOUT)).isFalse();
+
+    cluster.getNetwork().partition(List.of(leader));
+
+    cluster.runUntil(() -> !leader.equals(cluster.findLeaseHolder(ROOT)), ofSeconds(2));
+    cluster.commitWrite(ROOT, TIMEOUT.multipliedBy(3));
+  }
+
+  @Test
+  void groupResumesAfterItsLinksHaveBecomeSlow() {
+    cluster.commitWrite(ROOT, TIMEOUT);
+    cluster.runFor(ofSeconds(10));
+
+    setRoundTrip(2000);
+    cluster.runFor(ofSeconds(2));
+
+    cluster.commitWrite(ROOT, TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {600, 900, 1500, 2500})
+  void votersWithSlowDisksElectALeader(int syncMillis) {
+    cluster.commitWrite(ROOT, TIMEOUT);
+    cluster.getSimulation().getNodes().forEach(node -> node.setOffloadTime(ofMillis(syncMillis)));
+    cluster.commitWrite(ROOT, TIMEOUT);
+
+    cluster.crashNode(cluster.findLeaseHolder(ROOT));
+
+    cluster.commitWrite(ROOT, TIMEOUT.multipliedBy(3));
   }
 
   @Test
