@@ -51,7 +51,7 @@ public record SqlServices(
     SequenceAllocator sequences,
     Map<String, Runnable> refreshTasks) {
   /** The key in {@code refreshTasks} of the refresh of the cached catalog. */
-  static final String CATALOG_TASK = "catalog";
+  public static final String CATALOG_TASK = "catalog";
 
   /** What the services may use. */
   public record Resources(
@@ -141,7 +141,7 @@ public record SqlServices(
             resources.storage(),
             limits);
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
-    refreshTasks.put(CATALOG_TASK, data.leases().catalog()::confirmCache);
+    refreshTasks.put(CATALOG_TASK, data.leases().catalog()::renewLease);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
@@ -158,6 +158,7 @@ public record SqlServices(
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
     refreshTasks.put("sequences", () -> sequences.retainCounters(catalog.getCatalog()));
+    refreshTasks.put("sequence leases", () -> sequences.renewLeases(catalog.getCatalog()));
     refreshTasks.put("statistics", statistics::refreshStatistics);
     refreshTasks.putAll(
         hints.createRefreshTasks(table -> statistics.getStatistics(table).rowCount()));

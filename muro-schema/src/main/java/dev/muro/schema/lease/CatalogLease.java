@@ -90,6 +90,11 @@ public final class CatalogLease {
     readSystemGroup();
   }
 
+  /** As {@link #confirmCache}, and spares a statement after an idle time that trip. Blocks. */
+  public void renewLease() {
+    versionLease.renewWith(this::fetchVersion);
+  }
+
   /** Brings the cache up to a version that was the newest less than a second ago. Blocks. */
   public CatalogConfirmation confirmCache() {
     boolean needsOwnRead =

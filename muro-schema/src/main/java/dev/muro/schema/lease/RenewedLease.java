@@ -48,6 +48,16 @@ final class RenewedLease<T> {
     return pending.result();
   }
 
+  /** Adopts the grant of {@code blockingRequest}, which runs in the calling thread. */
+  void renewWith(Supplier<Grant<T>> blockingRequest) {
+    long startNanos = clock.getMonotonicNanos();
+    Grant<T> grant = blockingRequest.get();
+    lastSucceeded =
+        new Renewal<>(
+            Math.min(startNanos, grant.startNanos()),
+            CompletableFuture.completedFuture(grant.result()));
+  }
+
   /** Returns whether a result holds now, and starts no renewal. */
   boolean isValid() {
     Renewal<T> succeeded = lastSucceeded;

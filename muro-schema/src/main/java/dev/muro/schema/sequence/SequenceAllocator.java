@@ -11,6 +11,7 @@ import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Futures;
+import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
@@ -19,6 +20,7 @@ import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.replica.Layout;
 import dev.muro.schema.sequence.SequenceCounters.Block;
 import dev.muro.schema.sequence.SequenceProtocol.Invalidation;
 import dev.muro.schema.sequence.SequenceProtocol.NotLeader;
@@ -32,6 +34,7 @@ import dev.muro.schema.sequence.SequenceProtocol.UnusedBlocks;
 import dev.muro.txn.api.KvClient;
 import dev.muro.types.SequenceAccess;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -184,6 +187,38 @@ public final class SequenceAllocator {
             entry ->
                 !counterIds.contains(entry.getKey())
                     && entry.getValue().getIdleNanos() > UNLISTED_COUNTER_RETENTION_NANOS);
+  }
+
+  /**
+   * Renews the leases of the idle blocks of the sequences in {@code catalog}, with one read per
+   * group. It must run every few seconds, so that no value waits for another site.
+   */
+  public void renewLeases(Catalog catalog) {
+    Layout layout = directory.getLayout();
+    Map<GroupId, List<SequenceBlockCache>> cachesByGroup = new LinkedHashMap<>();
+    for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
+      SequenceBlockCache cache = caches.get(sequence.counterId());
+      if (cache != null && cache.needsRenewal()) {
+        cachesByGroup
+            .computeIfAbsent(
+                layout.locateKey(sequence.getCounterKey()).getGroupId(), _ -> new ArrayList<>())
+            .add(cache);
+      }
+    }
+    cachesByGroup.values().forEach(group -> executor.execute(() -> renewLeases(group)));
+  }
+
+  private void renewLeases(List<SequenceBlockCache> idleCaches) {
+    long startNanos = clock.getMonotonicNanos();
+    try {
+      List<Counter> current =
+          counters.readCounters(idleCaches.stream().map(SequenceBlockCache::getSequence).toList());
+      for (int index = 0; index < current.size(); index++) {
+        idleCaches.get(index).recordEpoch(current.get(index).epoch(), startNanos);
+      }
+    } catch (MuroException error) {
+      LOG.debug("the leases of {} idle sequences were not renewed", idleCaches.size(), error);
+    }
   }
 
   /**

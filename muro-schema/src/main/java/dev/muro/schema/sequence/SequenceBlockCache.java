@@ -197,7 +197,13 @@ final class SequenceBlockCache {
     recordEpoch(counters.readCounter(sequence).epoch(), startNanos);
   }
 
-  private synchronized void recordEpoch(long readEpoch, long readStartNanos) {
+  /** Returns whether unused values have a lease that no recent call has renewed. */
+  synchronized boolean needsRenewal() {
+    return (hasValue() || next != null)
+        && clock.getMonotonicNanos() - leaseStartNanos >= RENEWAL_AGE_NANOS;
+  }
+
+  synchronized void recordEpoch(long readEpoch, long readStartNanos) {
     raiseEpoch(readEpoch);
     leaseStartNanos = Math.max(leaseStartNanos, readStartNanos);
   }

@@ -17,6 +17,7 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.Transactions;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -271,6 +273,21 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   /** As above, but fails with 40001 if the counter is fenced above {@code catalogVersion}. */
   Counter readCounter(SequenceDescriptor sequence, long catalogVersion) {
     return decodeCounter(sequence, readValue(sequence.getCounterKey(), catalogVersion));
+  }
+
+  /** Reads the counters of {@code sequences} in one round. */
+  List<Counter> readCounters(List<SequenceDescriptor> sequences) {
+    try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
+      List<ReadResult> results =
+          Futures.await(
+              snapshot.read(
+                  sequences.stream()
+                      .<ReadRequest>map(sequence -> new ReadRequest.Get(sequence.getCounterKey()))
+                      .toList()));
+      return IntStream.range(0, sequences.size())
+          .mapToObj(index -> decodeCounter(sequences.get(index), results.get(index).getValue()))
+          .toList();
+    }
   }
 
   private @Nullable Bytes readValue(Bytes key, long catalogVersion) {

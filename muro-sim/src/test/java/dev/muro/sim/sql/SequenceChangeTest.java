@@ -7,7 +7,6 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -85,8 +84,8 @@ class SequenceChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "idle-cached-sequence-waits", message = "time of nextval.*to be less than")
   void cachedValueAfterAnIdleTimeNeedsNoOtherSite() {
+    cluster.listRunningNodes().forEach(SqlNode::startCatalogPolling);
     cluster.runStatement(0, "CREATE SEQUENCE tickets CACHE " + 100 * cacheSize);
     queryValue(4, "SELECT nextval('tickets')");
     cluster.getSimulation().runFor(Duration.ofSeconds(15));

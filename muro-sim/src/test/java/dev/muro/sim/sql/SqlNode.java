@@ -52,6 +52,7 @@ final class SqlNode {
   private final ObservedStore store;
   private final DataServices data;
   private final EngineServices services;
+  private final Runnable catalogRefresh;
   private final Set<CompletableFuture<?>> runningTasks = new LinkedHashSet<>();
 
   SqlNode(
@@ -96,7 +97,8 @@ final class SqlNode {
     services = sql.engine();
     // Stops the platform threads of distributed queries. No statement here is distributed.
     services.queries().close();
-    sql.refreshTasks().values().forEach(this::scheduleRefresh);
+    catalogRefresh = sql.refreshTasks().get(SqlServices.CATALOG_TASK);
+    sql.refreshTasks().values().forEach(task -> scheduleRefresh(task, REFRESH_INTERVAL_NANOS));
   }
 
   NodeId getId() {
@@ -153,7 +155,12 @@ final class SqlNode {
     List.copyOf(runningTasks).forEach(task -> task.completeExceptionally(error));
   }
 
-  private void scheduleRefresh(Runnable refresh) {
+  /** Polls the catalog as often as a real node does. Other simulations save those messages. */
+  void startCatalogPolling() {
+    scheduleRefresh(catalogRefresh, Duration.ofMillis(500).toNanos());
+  }
+
+  private void scheduleRefresh(Runnable refresh, long intervalNanos) {
     submitTask(
             _ -> {
               try {
@@ -164,7 +171,7 @@ final class SqlNode {
               }
             })
         .whenComplete(
-            (_, _) -> loop.schedule(REFRESH_INTERVAL_NANOS, () -> scheduleRefresh(refresh)));
+            (_, _) -> loop.schedule(intervalNanos, () -> scheduleRefresh(refresh, intervalNanos)));
   }
 
   private static CatalogCache openCache(Disk disk) {
