@@ -67,6 +67,20 @@ class BlockedWorkTest {
     assertThat(hasChunks()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"notes", "tickets", "tickets RESTART IDENTITY", "notes, tickets"})
+  void truncationWorksOnFullDisks(String target) {
+    cluster.runStatement(0, "CREATE TABLE tickets (id serial PRIMARY KEY, code text UNIQUE)");
+    cluster.runStatement(0, "INSERT INTO tickets (code) VALUES ('a')");
+    changeDisks(disk -> disk.setReportedSpace(DiskSpace.LOW));
+
+    cluster.runStatement(0, "TRUNCATE " + target);
+
+    String table = target.split("[ ,]", -1)[0];
+    assertThat(cluster.runStatement(0, "SELECT id FROM " + table + " WHERE id = 1").rows())
+        .isEmpty();
+  }
+
   @Test
   void indexBuildOnFullDisksFailsAndLetsItsTableBeDropped() {
     changeDisks(disk -> disk.setReportedSpace(DiskSpace.LOW));

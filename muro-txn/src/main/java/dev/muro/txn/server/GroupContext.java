@@ -113,6 +113,11 @@ public record GroupContext(
     return replica.getQuorumDiskSpace().isAtLeast(system ? DiskSpace.LOW : DiskSpace.AVAILABLE);
   }
 
+  /** As above for a commit that only validates reads here. */
+  public boolean hasLogSpace() {
+    return replica.getQuorumDiskSpace().isAtLeast(DiskSpace.LOW);
+  }
+
   /** As above for a large commit, which also needs a quorum with unreserved space. */
   public boolean hasLoadSpace() {
     return hasDiskSpace()

@@ -226,6 +226,10 @@ public final class CommitService {
 
   private boolean hasDiskSpace(Request.Commit request) {
     List<Write> writes = request.part().writes();
+    if (writes.isEmpty() && request.staged() == null) {
+      // TRUNCATE frees space, and reads its new table.
+      return group.hasLogSpace();
+    }
     boolean isLoad =
         writes.size() > LoadThrottle.MAX_SMALL_WRITE_COUNT
             || SortedWrites.computeSizeBytes(writes) > MAX_SMALL_COMMIT_BYTES;
