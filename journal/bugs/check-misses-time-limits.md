@@ -8,10 +8,13 @@
   A wrong SQLSTATE, a refusal without a fault, a connection that is dropped before its timeout and an incomplete run fail it.
   It once tolerated `NO_RECOVERY` and an unreadable final state, which skips the checks for lost updates. Its short run, and its round of the two slow and the two joining faults, tolerate nothing.
 
+**A stale read was refused after 7.1 s** (fixed). It waited 3.4 s for a fresh snapshot, rejected its stale one and tried fresh ones again. Rounds that met new prepares took 0.4 s each,
+so it passed 5 s and got a new timeout. The optional fresh snapshot now gets 2 s, and is not tried again during the same outage. Reusing its timestamp was rejected: a batch has one deadline, but may commit between two reads.
+`RefusalDeadlineTest.staleReaderIsRefusedInTimeAlthoughEachFreshRoundMeetsNewPrepares` took 5.3 s without the fix. Random readers on 44 simulated seeds had not shown it; their latest refusal took 4.3 s.
+
 | Open report | Cause |
 |---|---|
 | A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
-| `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. Not tried: reusing the incomplete fresh snapshot that `SnapshotOpener.openStale` discards. |
 | 57P03 and 40003 without a fault | One source was [a snapshot that missed a slow leader](unproven-snapshot-gets-57p03.md). With ten nodes on four cores, starved leaders also answer nothing for over 3.4 s. |
 | `SLOW_RECOVERY` after `outage-restart` | At load averages of 90 to 150 on 32 cores, the process needed 9.2, 14.6 and 16.8 s to open its port. Service followed 1.6, 4.1 and 0.2 s later. |
 | `LATE_REFUSAL` of a fresh statement, after up to 10.7 s | Mostly at or beside a node that had just started, under the same load. Not diagnosed. |

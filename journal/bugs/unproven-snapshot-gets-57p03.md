@@ -1,10 +1,13 @@
-# A transaction's first query got 57P03 from a working group
+# A transaction's query got 57P03 from a working group
 
 - **Found by** `muro check` on four saturated cores, as an `UNJUSTIFIED_REFUSAL` of an audit before the first fault. A temporary log line named the source, `LateGroups`.
-- **Cause:** a transaction's snapshot begins without a leader that is silent for 200 ms. That leader later proves the snapshot fresh as of its start, but the delay of the request counts against the proof.
+- **Cause:** a transaction's snapshot began without a leader that was silent for 200 ms. That leader later proves the snapshot fresh as of its start, but the delay of the request counts against the proof.
   If others wrote meanwhile, the proof failed, and the query got "cannot reach a majority" although the group had just answered.
-- **Fix:** if the transaction has returned no result yet, the session replays it, with a snapshot that waits for every group.
-- **Still open:** a later statement of the transaction gets 57P03, now with a message that names this cause. Its snapshot cannot be replaced,
-  and [waiting for every group](../block-snapshots.md) at each start would let one slow group delay all readers.
-- **Cost:** only the replayed statement waits longer.
-- **Test:** `SlowLeaderSnapshotTest`, whose `laterQueryReadsRowsThatOthersKeepChanging` is an expected failure.
+  If an earlier request had met the silence, the round ended after 40 ms, which left no margin even for the trip to the leader.
+- **First fix:** the session replayed a transaction without a result. Later statements still failed. The tester of clients then got 40001 after `DECLARE` or `LOCK`,
+  which fetch no row but prevent a replay.
+- **Fix:** the round gives a reachable leader a whole attempt, 1 s beyond its round trip. A slower leader answers no other small request either.
+  It also lasts at least that round trip. If a proof still fails, after a real outage, the session replays where it can, and otherwise reports 57P03.
+- **Rejected:** moving the snapshot forward needs the earlier reads to be unchanged, which busy rows are not. A timestamp in the future would make all writers wait.
+- **Cost:** in the first second after a leader's crash or pause, the first query of every block waits until that second ends, instead of 200 ms. A slow leader delays it by up to 1 s.
+- **Tests:** `SlowLeaderSnapshotTest` and `LateGroupTest.snapshotReadsRowsThatOthersChangeWhileItsRequestIsDelayed`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.UndecidedCommitException;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.Collections;
@@ -85,6 +86,18 @@ class ReplayTest extends ServerFixture {
     client.runQuery("BEGIN; " + INSERT);
     assertThat(client.runQuery("COMMIT")).isEqualTo("error(40001) ready(I)");
     assertThat(engine.committedRows).isEmpty();
+  }
+
+  @Test
+  void reportsTheCauseOfARetryOnlyIfNoReplayIsPossible() throws IOException {
+    MuroException retry =
+        new RetryTransactionException(new MuroException(SqlState.CANNOT_CONNECT_NOW, "late group"));
+    engine.commitFailures.add(retry);
+    assertThat(client.runQuery(INSERT)).isEqualTo("tag(INSERT 0 1) ready(I)");
+
+    engine.commitFailures.add(retry);
+    client.runQuery("BEGIN; SELECT 1");
+    assertThat(client.runQuery("COMMIT")).isEqualTo("error(57P03) ready(I)");
   }
 
   @Test

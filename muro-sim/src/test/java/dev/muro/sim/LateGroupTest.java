@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.net.Service;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.Transfer;
 import dev.muro.txn.api.KvSnapshot;
@@ -17,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Snapshots of all keys while one group does not answer. All durations are virtual time. */
 class LateGroupTest {
@@ -73,6 +76,38 @@ class LateGroupTest {
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(cluster.awaitSqlState(readBalance(snapshot, FAR_ACCOUNT)))
         .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+  }
+
+  /** An earlier request has waited for {@code silenceMillis} when the snapshot begins. */
+  @ParameterizedTest
+  @CsvSource({"500, 0", "500, 400", "850, 0", "850, 700"})
+  void snapshotReadsRowsThatOthersChangeWhileItsRequestIsDelayed(
+      int delayMillis, int silenceMillis) {
+    cluster
+        .getNetwork()
+        .setMessageDelay(
+            (source, destination, service, _) ->
+                Duration.ofMillis(
+                    service == Service.TXN
+                            && source.equals(HOME_LEADER)
+                            && destination.equals(FAR_LEADER)
+                        ? delayMillis
+                        : 0));
+    var _ = openSnapshot();
+    cluster.runFor(Duration.ofMillis(silenceMillis));
+    CompletableFuture<KvSnapshot> snapshot = openSnapshot();
+
+    for (long endNanos = cluster.getNowNanos() + 2_000_000_000;
+        cluster.getNowNanos() < endNanos; ) {
+      cluster.await(
+          fixture.bank.runTransfer(
+              FAR_LEADER, FAR_ACCOUNT, FAR_ACCOUNT + 1, 1, Transfer.Method.DELTA));
+    }
+
+    assertThat(
+            cluster.await(readBalance(snapshot.join(), FAR_ACCOUNT))
+                + cluster.await(readBalance(snapshot.join(), FAR_ACCOUNT + 1)))
+        .isEqualTo(2000);
   }
 
   private void transferFromHome(NodeId gateway) {

@@ -105,6 +105,37 @@ class RefusalDeadlineTest {
     assertThat(cluster.awaitSqlState(replay).getCode()).isEqualTo("57P03");
   }
 
+  /** The SQL layer rejects each stale snapshot that lacks a definition or a copy that it needs. */
+  @Test
+  void staleReaderIsRefusedInTimeAlthoughEachFreshRoundMeetsNewPrepares() {
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    stopFarGroup();
+    for (int index = 0; index < 100; index++) {
+      int ledgerId = index;
+      cluster.schedule(
+          Duration.ofMillis(150L * index).toNanos(),
+          () -> {
+            KvTransaction writer = cluster.getClient(HOME_LEADER).begin(1, null);
+            writer.put(BankKeys.encodeLedgerKey(HOME_ACCOUNT, ledgerId), BankKeys.encodeAmount(0));
+            writer.put(BankKeys.encodeLedgerKey(FAR_ACCOUNT, ledgerId), BankKeys.encodeAmount(0));
+            var _ = writer.commit();
+          });
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    List<Span> spans = List.of(Span.USER);
+    client.startStatement(() -> false);
+    long startNanos = cluster.getNowNanos();
+
+    for (int count = 0; count < 6; count++) {
+      cluster.await(client.beginStaleSnapshot(1, spans, Duration.ofSeconds(4))).close();
+    }
+    var read = readAccount(cluster.await(client.beginFixedSnapshot(1, spans)), FAR_ACCOUNT);
+
+    assertThat(cluster.awaitSqlState(read).getCode()).isEqualTo("57P03");
+    assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
+  }
+
   @Test
   void remoteTaskInheritsTheDeadlineOfItsStatement() {
     KvClient gateway = cluster.getClient(HOME_NEIGHBOR);

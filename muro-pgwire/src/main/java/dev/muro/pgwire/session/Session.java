@@ -7,6 +7,7 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.pgwire.protocol.FormatCodes;
@@ -293,11 +294,16 @@ public final class Session {
       writer.flush();
       throwIfTerminated();
     }
+    MuroException failure =
+        error instanceof RetryTransactionException retry
+                && !transactions.canReplayFrom(transactions.getCheckpointNumber())
+            ? retry.getClientError()
+            : error;
     MuroException reported =
         transactions.handleFailure(
             isCancelled
                 ? Objects.requireNonNull(cancellationCause)
-                : DeferredLockWaits.translateError(transactions, executor.getTimer(), error),
+                : DeferredLockWaits.translateError(transactions, executor.getTimer(), failure),
             !mayBeRefusedSavepoint(error));
     if (reported == null) {
       return;

@@ -1,12 +1,10 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.Service;
 import dev.muro.simenv.Simulation;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,14 +27,10 @@ class SlowLeaderSnapshotTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "unproven-snapshot-gets-57p03",
-      message = "later query.*the snapshot began without an answer")
   void laterQueryReadsRowsThatOthersKeepChanging() {
-    assertThatCode(
-            () -> runAtDelayedGateway(true, "SELECT * FROM notes WHERE id = 1", TOTALS_QUERY))
-        .as("later query")
-        .doesNotThrowAnyException();
+    assertThat(
+            runAtDelayedGateway(true, "SELECT * FROM notes WHERE id = 1", TOTALS_QUERY).getFirst())
+        .containsExactly(0L, 2L);
   }
 
   private List<Object[]> runAtDelayedGateway(boolean readOnly, String... queries) {

@@ -276,6 +276,7 @@ final class FixedSnapshot extends Snapshot {
                   case Response.WrongGroup _ -> List.of();
                   case Response.Uncertain _ -> {
                     gateway.registry().recordUnprovenAge();
+                    gateway.deadline().recordUnprovenAge();
                     throw gateway.toException(group, response);
                   }
                   // The snapshot's catalog was chosen without this group's fences.

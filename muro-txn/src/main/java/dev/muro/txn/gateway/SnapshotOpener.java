@@ -28,10 +28,26 @@ final class SnapshotOpener {
    */
   private static final long STALENESS_SLACK_NANOS = 3000 * Timeouts.MILLISECOND;
 
+  /**
+   * For a fresh snapshot that is tried before a stale one. The timeout outlasts a failover, and
+   * leaves the statement time for its reads and replays.
+   */
+  private static final CallOptions OPTIONAL_CALL =
+      CallOptions.DEFAULT.withUnavailableTimeout(2000 * Timeouts.MILLISECOND);
+
+  /** After this many failed stale snapshots, a statement takes even an incomplete fresh one. */
+  private static final int MAX_UNPROVEN_AGE_COUNT = 2;
+
   private final GatewayContext gateway;
   private final NodeServices node;
+  private final CallOptions freshOptions;
 
   SnapshotOpener(GatewayContext gateway) {
+    this(gateway, CallOptions.DEFAULT);
+  }
+
+  private SnapshotOpener(GatewayContext gateway, CallOptions freshOptions) {
+    this.freshOptions = freshOptions;
     this.gateway = gateway;
     this.node = gateway.node();
   }
@@ -163,6 +179,9 @@ final class SnapshotOpener {
   /** Takes a timestamp that the copies in this site have closed, or else the nearest copies. */
   CompletableFuture<FixedSnapshot> openStale(
       long schemaVersion, List<Span> spans, long maxStalenessNanos, long preferredTimestamp) {
+    if (gateway.deadline().getUnprovenAgeCount() >= MAX_UNPROVEN_AGE_COUNT) {
+      return openFresh(schemaVersion, spans);
+    }
     long beganNanos = node.getMonotonicNanos();
     long beganEpochNanos = node.getClock().getPhysicalTime();
     long oldestEpochNanos = beganEpochNanos - maxStalenessNanos;
@@ -233,16 +252,31 @@ final class SnapshotOpener {
                             isProven ->
                                 isProven
                                     ? CompletableFuture.completedFuture(stale)
-                                    : openFresh(schemaVersion, spans)
-                                        .thenApply(fresh -> fresh.isComplete() ? fresh : stale));
+                                    : preferFresh(schemaVersion, spans, stale));
                   });
             });
+  }
+
+  /** Returns a complete fresh snapshot, or else {@code stale}. */
+  private CompletableFuture<FixedSnapshot> preferFresh(
+      long schemaVersion, List<Span> spans, FixedSnapshot stale) {
+    // Each further round could wait for new prepares, and they would add up to a late refusal.
+    boolean hasJustFailed =
+        gateway.deadline().hasRefusedCall()
+            && spans.stream()
+                .flatMap(span -> node.getLayout().partitionSpan(span).stream())
+                .anyMatch(segment -> gateway.caller().isInOutage(segment.route(), PROBE_NANOS));
+    return hasJustFailed
+        ? CompletableFuture.completedFuture(stale)
+        : new SnapshotOpener(gateway, OPTIONAL_CALL)
+            .openFresh(schemaVersion, spans)
+            .thenApply(fresh -> fresh.isComplete() ? fresh : stale);
   }
 
   private CallOptions chooseFreshOptions(GroupId group) {
     GroupRoute route = node.getLayout().findGroup(group);
     return route != null && gateway.registry().isKnownUnavailable(route)
         ? CallOptions.DEFAULT.withTimeout(PROBE_NANOS)
-        : CallOptions.DEFAULT;
+        : freshOptions;
   }
 }

@@ -22,15 +22,12 @@ final class VoteBoundCollector {
   private static final long DELEGATE_WAIT_NANOS = 40 * Timeouts.MILLISECOND;
 
   /**
-   * After this silence, a round ends without a group. It is the margin for the proofs of {@link
-   * LateGroups}.
+   * A round waits this long for a group without a leader, and at least this long for a silent
+   * leader. It is the margin for the proofs of {@link LateGroups}.
    */
-  private static final long SILENCE_NANOS = 200 * Timeouts.MILLISECOND;
+  private static final long MARGIN_NANOS = 200 * Timeouts.MILLISECOND;
 
   private static final long POLL_INTERVAL_NANOS = 20 * Timeouts.MILLISECOND;
-
-  /** Bounds the wait for a leader that answers slowly to one second, and the round trip. */
-  private static final int MAX_POLL_COUNT = 50;
 
   private final GatewayContext gateway;
   private final NodeServices node;
@@ -122,10 +119,18 @@ final class VoteBoundCollector {
         });
   }
 
+  /**
+   * A reachable leader gets a whole attempt. It may be serving others meanwhile, and could then
+   * prove no earlier timestamp fresh.
+   */
   private boolean isOverdue(GroupRoute route, int pollCount) {
-    return gateway.caller().isUnresponsive(route, SILENCE_NANOS)
-        || (pollCount - MAX_POLL_COUNT) * POLL_INTERVAL_NANOS
-            >= node.getRoundTripNanos(route.leader());
+    long roundTripNanos = node.getRoundTripNanos(route.leader());
+    long delayNanos = (pollCount + 1) * POLL_INTERVAL_NANOS - roundTripNanos;
+    long silenceNanos = gateway.caller().getSilenceNanos(route.leader()) - roundTripNanos;
+    return !node.isReachable(route.leader())
+        || delayNanos >= Timeouts.ATTEMPT_NANOS
+        || (delayNanos >= MARGIN_NANOS && silenceNanos >= Timeouts.ATTEMPT_NANOS)
+        || (delayNanos >= 0 && gateway.caller().isInOutage(route, MARGIN_NANOS));
   }
 
   private List<Span> listAnsweredSpans() {

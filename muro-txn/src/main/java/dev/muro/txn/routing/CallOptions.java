@@ -76,6 +76,10 @@ public record CallOptions(
         trafficClass, attemptNanos + nanos, unavailableNanos + nanos, preferredCopy, cancelled);
   }
 
+  public CallOptions withUnavailableTimeout(long nanos) {
+    return new CallOptions(trafficClass, attemptNanos, nanos, preferredCopy, cancelled);
+  }
+
   /** Returns these options with both timeouts set to {@code nanos}. */
   public CallOptions withTimeout(long nanos) {
     return new CallOptions(trafficClass, nanos, nanos, preferredCopy, cancelled);

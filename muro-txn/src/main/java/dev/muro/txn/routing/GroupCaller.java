@@ -161,16 +161,17 @@ public final class GroupCaller {
     }
   }
 
-  /**
-   * Returns whether the leader of {@code route} is unreachable, or has served nothing for {@code
-   * nanos}.
-   */
-  public boolean isUnresponsive(GroupRoute route, long nanos) {
-    long nowNanos = node.getMonotonicNanos();
+  /** Returns whether the group of {@code route} has failed all attempts for {@code nanos}. */
+  public boolean isInOutage(GroupRoute route, long nanos) {
     long roundTripNanos = node.getRoundTripNanos(route.leader());
-    return !node.isReachable(route.leader())
-        || outages.getOngoingOutageNanos(route.getGroupId(), nowNanos, roundTripNanos) >= nanos
-        || silentPeers.getSilenceNanos(route.leader(), nowNanos) >= nanos + roundTripNanos;
+    return outages.getOngoingOutageNanos(
+            route.getGroupId(), node.getMonotonicNanos(), roundTripNanos)
+        >= nanos;
+  }
+
+  /** Returns for how long {@code peer} has answered no attempt. */
+  public long getSilenceNanos(NodeId peer) {
+    return silentPeers.getSilenceNanos(peer, node.getMonotonicNanos());
   }
 
   private boolean lacksReachableMajority(GroupId group) {

@@ -2,6 +2,7 @@ package dev.muro.txn.routing;
 
 import dev.muro.txn.api.StatementAge;
 import dev.muro.txn.protocol.Timeouts;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,8 +20,9 @@ public final class StatementDeadline {
   private volatile long stallStartNanos;
   private volatile boolean confirmsReads;
   private volatile boolean hasUnprovenSnapshot;
+  private final AtomicInteger unprovenAgeCount = new AtomicInteger();
   private volatile long lastFailureNanos = NEVER;
-  private long lastRefusalNanos = NEVER;
+  private volatile long lastRefusalNanos = NEVER;
 
   /** Returns the deadline of a statement that has {@code age} at {@code nowNanos}. */
   public static StatementDeadline continueStatement(StatementAge age, long nowNanos) {
@@ -40,6 +42,19 @@ public final class StatementDeadline {
     cancelled = isCancelled;
     confirmsReads = false;
     hasUnprovenSnapshot = false;
+    unprovenAgeCount.set(0);
+  }
+
+  /**
+   * Records that a group could not prove the age of the statement's stale snapshot. Thread-safe.
+   */
+  public void recordUnprovenAge() {
+    unprovenAgeCount.incrementAndGet();
+  }
+
+  /** Thread-safe. */
+  public int getUnprovenAgeCount() {
+    return unprovenAgeCount.get();
   }
 
   /** Records that a reachable group could not prove the statement's snapshot fresh. Thread-safe. */
@@ -88,8 +103,8 @@ public final class StatementDeadline {
     lastRefusalNanos = nowNanos;
   }
 
-  /** Returns whether a call of the last statement was refused. */
-  boolean hasRefusedCall() {
+  /** Returns whether a call of the last statement was refused. Thread-safe. */
+  public boolean hasRefusedCall() {
     return lastRefusalNanos > statementStartNanos;
   }
 
