@@ -10,9 +10,23 @@
 - **What remains:** a voter that was down before the move knows nothing. With the destination silent and the two others rolled back, all former voters would then revive the group.
   The system group may have no record, so naming its learners would make each such restart wait. With three voters, its own moves still need all three, as the expected failure
   `FormerVoterTest.moveOfTheSystemGroupOutlastsARetainedVoter` shows.
+- **A move that replaced the leader** still failed, as the tester of operations showed. It added the new leader and removed the old one in two changes, and the second had no informed voters.
+  It is now one change (`MoveStepTest`). A move with a second copy still needs the retained voter for that one, since it must learn the new node's name.
 - **Tests:** `SnapshotDelegationTest.leaderResumesTheTransferOfACrashedFollower`, in its original order, and `FormerVoterTest.moveThatOutlastsARetainedVoterIsNotForgotten`.
 
 | Rejected | Why |
 |---|---|
 | Rely on the voter record alone | With the system group down, the logs of all nodes but one site would no longer suffice for any group. |
 | Store the record on half of all nodes | It would extend assumption A5 to every group and cluster. |
+
+## The attempt for the system group
+
+Counting its learners too (`countsCopyingLearners` always true) made the expected failure pass, and `systemGroupRestartsWithoutTheDestinationOfItsCopy` fail:
+the system group waited for the lost destination, and with it all schema changes and moves. It was undone. No fix passes both tests:
+
+| Run | History |
+|---|---|
+| 1 | A, B, C begin to copy to D. All restart, and D is lost. |
+| 2 | B crashes during that copy, and the move to A, B, D ends. A and D commit. A and C are rolled back to the copy, B restarts, and D is cut off. |
+
+A, B and C have the same disks in both. Serving in the first loses the commits of the second. So either the move fails, which can be repeated, or the restart waits.

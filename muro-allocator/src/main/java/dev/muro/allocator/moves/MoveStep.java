@@ -99,8 +99,7 @@ public sealed interface MoveStep {
     }
     if (!voters.contains(target.leader()) && !voters.stream().allMatch(isReachable)) {
       // An interim set could keep the unreachable voter, and would wait for it.
-      return new ChangeReplicas(
-          Stream.concat(Stream.of(target.leader()), target.voters().stream()).distinct().toList());
+      return createFinalChange(target);
     }
     if (!voters.contains(target.leader())) {
       SiteId site = topology.getSiteOf(target.leader());
@@ -113,7 +112,11 @@ public sealed interface MoveStep {
           .ifPresent(interimVoters::remove);
       // The first voter takes over from a leader that is removed.
       interimVoters.addFirst(target.leader());
-      return new ChangeReplicas(interimVoters);
+      // A second change that copies nothing could not count on a voter that was lost meanwhile.
+      return interimVoters.size() > target.voters().size()
+              && interimVoters.containsAll(target.voters())
+          ? createFinalChange(target)
+          : new ChangeReplicas(interimVoters);
     }
     if (!group.leader().equals(target.leader())) {
       return new TransferLeader(target.leader());
@@ -124,5 +127,10 @@ public sealed interface MoveStep {
     return holders.containsAll(target.readLeaseHolders())
         ? new Done()
         : new SetReadLeases(target.readLeaseHolders());
+  }
+
+  private static MoveStep createFinalChange(Assignment target) {
+    return new ChangeReplicas(
+        Stream.concat(Stream.of(target.leader()), target.voters().stream()).distinct().toList());
   }
 }

@@ -11,12 +11,26 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class MoveStepTest {
   @Test
   void moveToANewLeaderKeepsNoUnreachableVoter() {
+    assertThat(findFirstStep(toNodeIds(2, 1, 5), node -> node.value() != 4))
+        .isEqualTo(new MoveStep.ChangeReplicas(toNodeIds(1, 2, 5)));
+  }
+
+  /** A second change would fail if a retained voter had been lost during the copy. */
+  @Test
+  void moveThatReplacesOnlyTheLeaderTakesOneChange() {
+    assertThat(findFirstStep(toNodeIds(3, 4, 1), _ -> true))
+        .isEqualTo(new MoveStep.ChangeReplicas(toNodeIds(1, 3, 4)));
+  }
+
+  /** Moves a group from the nodes 2, 3 and 4, and its leadership from node 2 to node 1. */
+  private static MoveStep findFirstStep(List<NodeId> targetVoters, Predicate<NodeId> isReachable) {
     GroupRoute group =
         new GroupRoute(
             new GroupDescriptor(
@@ -27,17 +41,12 @@ final class MoveStepTest {
                 List.of()),
             new NodeId(2),
             1);
-    Action move = new Action.Reassign(new Assignment(new NodeId(1), toNodeIds(2, 1, 5), List.of()));
-
-    MoveStep step =
-        MoveStep.findNext(
-            move,
-            group,
-            new Layout(1, List.of(group)),
-            ClusterTopology.createUniform(5, 1),
-            node -> node.value() != 4);
-
-    assertThat(step).isEqualTo(new MoveStep.ChangeReplicas(toNodeIds(1, 2, 5)));
+    return MoveStep.findNext(
+        new Action.Reassign(new Assignment(new NodeId(1), targetVoters, List.of())),
+        group,
+        new Layout(1, List.of(group)),
+        ClusterTopology.createUniform(5, 1),
+        isReachable);
   }
 
   private static List<NodeId> toNodeIds(int... numbers) {

@@ -125,6 +125,25 @@ final class FormerVoterTest {
     assertThat(cluster.await(move).descriptor().voters()).isEqualTo(toNodeIds(1, 2, 4));
   }
 
+  /**
+   * The nodes 1 to 3 have the same disks as after the move above and a rollback of 1 and 3. So only
+   * one of the two tests can pass.
+   */
+  @Test
+  void systemGroupRestartsWithoutTheDestinationOfItsCopy() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    cluster.runForSeconds(3);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(4));
+    var _ = cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, 0, toNodeIds(1, 2, 4));
+    cluster.runForSeconds(2);
+    cluster.crashAllNodes();
+
+    cluster.startStoppedNodesExcept(toNodeIds(4));
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getManager(1).getBlockedGroups()).isEmpty();
+  }
+
   /** Only node 4 would know of that move after a rollback of the nodes 1 and 2. */
   @Test
   void groupOfThreeDoesNotMoveWithoutARetainedVoter() {
