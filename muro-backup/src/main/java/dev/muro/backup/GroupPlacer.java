@@ -51,12 +51,34 @@ record GroupPlacer(BackupContext node) {
         .toList();
   }
 
-  /** Splits and moves the empty user keys. The allocator corrects what this misses. Blocks. */
-  void createGroups(JobContext job, List<Manifest.Group> groups) {
+  /**
+   * Splits and moves the empty user keys. The allocator corrects what this misses. Blocks.
+   *
+   * <p>A move can outlast the job's owner, and end after the import. So none violates {@code
+   * placements}.
+   */
+  void createGroups(
+      JobContext job, List<Manifest.Group> groups, List<KeySpacePlacement> placements) {
+    ClusterTopology topology = node.catalogs().getTopology();
     Map<NodeId, Integer> voterCounts = new HashMap<>();
     for (Manifest.Group group : groups) {
+      List<KeySpacePlacement> constraints =
+          placements.stream()
+              .filter(placement -> group.spans().stream().anyMatch(placement.getSpan()::overlaps))
+              .toList();
+      Predicate<NodeId> isAllowed =
+          voter ->
+              constraints.stream()
+                  .allMatch(
+                      placement -> placement.allowedSites().contains(topology.getSiteOf(voter)));
+      // Otherwise moveToAllowedSites separates the keys of the constraints, or fails.
+      if (!constraints.isEmpty()
+          && chooseVoters(group, TablePlacement.MIN_COPY_COUNT, isAllowed, new HashMap<>()).size()
+              < TablePlacement.MIN_COPY_COUNT) {
+        continue;
+      }
       try {
-        placeGroup(job, group, _ -> true, voterCounts);
+        placeGroup(job, group, isAllowed, voterCounts);
       } catch (GroupAdminException e) {
         LOG.warn("a restore leaves the keys {} where they are: {}", group.spans(), e.getMessage());
       }

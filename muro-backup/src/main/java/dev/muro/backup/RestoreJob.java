@@ -160,7 +160,8 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         // An emptied cluster still has its batches and the counters of its sequences.
         clearAllRows(job);
         job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, RestoreJob::deleteDatabaseKeys);
-        new GroupPlacer(node).createGroups(job, snapshot.groups());
+        new GroupPlacer(node)
+            .createGroups(job, snapshot.groups(), constraints.listKeySpaceConstraints());
       }
       enforceConstraints(job, constraints.listKeySpaceConstraints());
       List<DataFile> files = repository.listFiles(snapshot);

@@ -8,17 +8,23 @@ import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
+import dev.muro.backup.repository.BackupLocation;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A constraint also binds the moves that were decided or forced before it was set. */
 class ConstrainedMoveTest {
@@ -56,6 +62,41 @@ class ConstrainedMoveTest {
 
     assertThat(move.failure()).contains("forbids site r04");
     assertThat(queryFragment("replica_sites")).isEqualTo("r01,r02,r03");
+  }
+
+  /** A move of a restore's former owner can end after its successor has imported the rows. */
+  @Test
+  void restoreStartsNoMoveToAForbiddenSite(@TempDir Path directory) {
+    BackupLocation location = new BackupLocation(directory.toString(), Map.of());
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    cluster.runStatement(0, "CALL muro.set_constraint('customers', 3, 'hq,r01,r02')");
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node -> {
+              node.getData().backups().takeSnapshot(location, Set.of());
+              return true;
+            }));
+    SqlCluster target = new SqlCluster(2);
+    target.runStatement(0, "CALL muro.pause_allocator()");
+    Span rows = cluster.getFirstNode().getCatalog().getTable("customers").listSpans().getFirst();
+    Set<String> siteNames = new TreeSet<>();
+    target
+        .getFirstNode()
+        .getData()
+        .replicas()
+        .getDirectory()
+        .addListener(
+            layout ->
+                layout.locateKey(rows.start()).descriptor().voters().stream()
+                    .map(voter -> target.getSimulation().getTopology().getNode(voter).siteName())
+                    .forEach(siteNames::add));
+
+    target.await(
+        target.submitTask(
+            0, node -> node.getData().backups().restoreBackup(location, null, Set.of())));
+
+    assertThat(siteNames).containsExactly("hq", "r01", "r02");
   }
 
   @Test
