@@ -130,6 +130,20 @@ class MemberReplacementTest {
     }
   }
 
+  /** The member that has not started yet is half of the cluster. */
+  @Test
+  void interruptedJoinOfASingleNodeCanBeRepeated() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.awaitService(0);
+      String token = ClusterJoin.createToken(cluster.openSession(), "s2");
+      NodeConfig config =
+          ClusterJoin.joinCluster(
+              createConfig(cluster.createConfig(0), TestCluster.findFreePorts(3), "s2-1"), token);
+
+      assertThat(ClusterJoin.joinCluster(config, token)).isEqualTo(config);
+    }
+  }
+
   /** Reads the member record before {@code start}. Returns "removed", or the refusal. */
   private static String tryRemoveSite(TestCluster cluster, String site, CyclicBarrier start)
       throws Exception {
@@ -188,22 +202,27 @@ class MemberReplacementTest {
   /** Returns the configuration of a new node on the ports of the removed one. */
   private NodeConfig createConfig(TestCluster cluster, String name) {
     NodeConfig removed = cluster.createConfig(2);
+    return createConfig(
+        removed, new int[] {removed.sqlPort(), removed.httpPort(), removed.peerPort()}, name);
+  }
+
+  private NodeConfig createConfig(NodeConfig template, int[] ports, String name) {
     Path root = directory.resolve(name);
     return new NodeConfig(
         name,
         root.resolve("data").toString(),
-        removed.host(),
-        removed.sqlPort(),
-        removed.httpPort(),
-        removed.peerPort(),
-        List.of(new NodeConfig.Member(name, "s2", removed.host(), removed.peerPort())),
+        template.host(),
+        ports[0],
+        ports[1],
+        ports[2],
+        List.of(new NodeConfig.Member(name, "s2", template.host(), ports[2])),
         new NodeConfig.Tls(
             root.resolve("ca.crt").toString(),
             root.resolve("node.crt").toString(),
             root.resolve("node.key").toString()),
-        removed.database(),
-        removed.user(),
-        removed.password());
+        template.database(),
+        template.user(),
+        template.password());
   }
 
   private static void removeSite(TestCluster cluster, String site) throws Exception {

@@ -116,8 +116,15 @@ public final class ClusterJoin {
     List<String> peerNames =
         session.listNodeNames().stream().filter(name -> !name.equals(config.name())).toList();
     Membership membership = MembershipProtocol.fetchMembership(session);
+    // After an interrupted join, this node is one of the members that the others do not reach.
+    boolean isRepeated = membership.findMember(config.name()) != null;
     Admission admission =
-        MembershipProtocol.callAnyMember(session, peerNames, JoinProtocol.JOIN, application);
+        MembershipProtocol.callAnyMember(
+            session,
+            peerNames,
+            node -> isRepeated ? node.running() : node.reachesMajority(),
+            JoinProtocol.JOIN,
+            application);
     if (!FileChecks.exists(files.caCertificate())) {
       Files.writeString(files.caCertificate(), admission.authorityCertificate());
     }

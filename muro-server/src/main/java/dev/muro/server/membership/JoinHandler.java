@@ -91,7 +91,7 @@ final class JoinHandler {
 
   private Admission admitNode(Application application) throws IOException {
     // A minority must not outnumber the members that it is cut off from, and then remove them.
-    if (!node.reachesMostMembers()) {
+    if (!isMember(node.topology().getMembership(), application) && !node.reachesMostMembers()) {
       throw new IOException("a node can join only while most members are reachable");
     }
     Admission admission = new Admission(Files.readString(tlsFiles.caCertificate()));
@@ -100,13 +100,18 @@ final class JoinHandler {
     return admission;
   }
 
-  private Membership spendToken(
-      Membership membership, KvTransaction transaction, Application application) {
+  /** Returns whether {@code application} repeats the join of a member. */
+  private static boolean isMember(Membership membership, Application application) {
     Member existing = membership.findMember(application.name());
-    if (existing != null
+    return existing != null
         && !existing.state().isRevoked()
         && existing.publicKey().equals(application.publicKey())
-        && existing.allowsAddress(application.address())) {
+        && existing.allowsAddress(application.address());
+  }
+
+  private Membership spendToken(
+      Membership membership, KvTransaction transaction, Application application) {
+    if (isMember(membership, application)) {
       return membership;
     }
     String siteName = application.invitation().siteName();

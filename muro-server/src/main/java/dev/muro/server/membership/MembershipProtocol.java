@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The operations with which an operator's commands inspect nodes and create a cluster. */
 public final class MembershipProtocol {
@@ -93,15 +94,23 @@ public final class MembershipProtocol {
   static <Q, R> R callAnyMember(
       OperatorSession session, Collection<String> nodeNames, Operation<Q, R> operation, Q request)
       throws IOException {
+    return callAnyMember(session, nodeNames, NodeDescription::reachesMajority, operation, request);
+  }
+
+  /** As above, but among the members for which {@code isEligible} holds. */
+  static <Q, R> R callAnyMember(
+      OperatorSession session,
+      Collection<String> nodeNames,
+      Predicate<NodeDescription> isEligible,
+      Operation<Q, R> operation,
+      Q request)
+      throws IOException {
     OperatorSession.Replies<NodeDescription> nodes =
         session.callAll(nodeNames, DESCRIBE, new NoContent(), READ_TIMEOUT);
     IOException failure =
         new IOException("no node that answers reaches most members" + nodes.formatFailures());
     for (NodeDescription node :
-        nodes.responses().values().stream()
-            .filter(NodeDescription::reachesMajority)
-            .limit(MAX_ATTEMPT_COUNT)
-            .toList()) {
+        nodes.responses().values().stream().filter(isEligible).limit(MAX_ATTEMPT_COUNT).toList()) {
       try {
         return session.call(node.name(), operation, request, WRITE_TIMEOUT);
       } catch (IOException e) {
