@@ -10,10 +10,8 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Schema changes | Two clients that keep changing schemas could starve a third that changes it in a routine; plain statements took 0.4 to 2.6 s on three sites. Slice changes have not run beside writers and crashes. |
 | Upgrade | The checksums of a `SliceChange` differ between the builds, so a leader change between its passes may give a false XX001. A rolling upgrade twice cancelled a rewrite whose session's node stopped. |
 | Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. |
-| Membership | A `joining` member that never starts counts in majorities. A group does not check the job's fence for a restore's splits and moves. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |
 | Temporary types | A permanent column of a `pg_temp` type seemed to keep a dead session's trigger firing. |
-| Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. In the simulator, `TRUNCATE` got 53100 on nearly full disks. |
+| Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. |
 | Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |
-| Clean stop | One-way link faults and clock steps during the transfer of leaders. |
 | TLS | A certificate's renewal under open sessions, and key updates. |

@@ -12,3 +12,5 @@
   the majority's writes, against P5. Any finite limit leaves the case. Another SQLSTATE would only hide it from retry loops.
   Reading the site's own copies would not do either, since a site has only some fragments.
 - **Test:** `OpenSnapshotTest.snapshotOutlastsALongPartitionOfItsOwnSite`. `snapshotOutlastsALongPartitionWhileDiskSpaceIsLow` is an expected failure.
+- **Attempt:** Without both limits, the expected failure passed. But nearly full disks then freed no version while any node was unreachable, so their writes could not resume:
+  `VersionCollectionTest.unreachableNodePinsNoVersionsOnNearlyFullDisks` failed. The majority can't tell the two cases apart, so it was undone.

@@ -7,3 +7,5 @@
 - **Review:** A second engineer found no way around this. The protocol carries no client's time, and `muro.max_staleness` has no unbounded value.
   The times of files and certificates come from the same wall clock.
 - **Test:** `OpenSnapshotTest.cutOffSiteServesStaleReadsAfterAllItsMachinesRebooted`, an expected failure.
+- **Attempt:** `FreshnessArchive` dated its proofs by the wall clock if no machine had kept its uptime. The expected failure then passed, but `rebootedSiteDoesNotTrustItsWallClocks`
+  was served from a copy of 35 s ago under a limit of 25 s. It was undone.

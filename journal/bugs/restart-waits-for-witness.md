@@ -30,3 +30,15 @@ commits. Removing the silent nodes ends the wait.
 
 **Tests.** `AbsentNodeTest`, `FormerVoterTest` and, expected to fail, `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown` and
 `RestartDuringOutageTest.allVotersRestartWhileTwoOtherSitesAreDown`.
+
+## Counterexample
+
+| Run | History |
+|---|---|
+| 1 | The group is on A, B, C. The sites of D and E are down, and so is the system group. A and C restart. |
+| 2 | B is cut off while the group moves to A, D, E and commits. A and C are rolled back to before the move, and those sites are then cut off. |
+
+A, B and C have the same disks and get the same messages in both. Run 2 keeps A2, since only A has an old disk among the current voters. Serving in run 1 thus means two leaders in run 2.
+
+**The attempt** ignored all nodes that had not answered 3 s after the restart. Both expected failures then passed, and three cases of `FormerVoterTest`
+(`formerVotersDoNotReviveTheirGroup` and two variants) had two leaseholders for one key. It was undone.

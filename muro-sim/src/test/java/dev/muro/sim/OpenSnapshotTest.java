@@ -15,6 +15,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.simenv.SimulatedNode;
 import dev.muro.testing.ExpectedFailure;
@@ -217,6 +218,33 @@ class OpenSnapshotTest {
     assertThatCode(() -> assertReadsFirstValue(beginStaleSnapshot(HOME_LEADER)))
         .as("stale read after the reboot")
         .doesNotThrowAnyException();
+  }
+
+  /**
+   * The site has the same disks and clocks as in the test above, so only one of the two can pass.
+   */
+  @Test
+  void rebootedSiteDoesNotTrustItsWallClocks() {
+    Duration downtime = Duration.ofSeconds(30);
+    cluster.getNetwork().partition(listSiteNodes(0));
+    listSiteNodes(0).forEach(cluster::crashNode);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.commitValue(getNode(1, 0), KEY, 2);
+    cluster.runFor(downtime.minusSeconds(5));
+    for (NodeId node : listSiteNodes(0)) {
+      cluster.getSimulation().getNode(node).getClock().jumpWallClock(downtime.negated());
+      cluster.startNode(node);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+
+    KvSnapshot snapshot =
+        cluster.await(
+            cluster
+                .getClient(HOME_LEADER)
+                .beginStaleSnapshot(1, ALL_ACCOUNTS, Duration.ofSeconds(25)));
+
+    assertThat(cluster.awaitSqlState(snapshot.read(List.of(new ReadRequest.Get(KEY)))))
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
 
   @Test

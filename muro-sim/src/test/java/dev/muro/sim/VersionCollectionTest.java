@@ -5,6 +5,7 @@ import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.DiskSpace;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.storage.Store;
 import dev.muro.storage.WriteBatch;
@@ -30,6 +31,22 @@ class VersionCollectionTest {
     cluster.runFor(Duration.ofSeconds(65));
     assertThat(readStoredValue(oldTimestamp)).isNull();
     assertThat(readStoredValue(newTimestamp)).isEqualTo(Bytes.of(2));
+  }
+
+  /** The node may be dead, and the majority needs the space to go on writing. */
+  @Test
+  void unreachableNodePinsNoVersionsOnNearlyFullDisks() {
+    long oldTimestamp = commitValue(Bytes.wrap(new byte[30]));
+    commitValue(Bytes.of(2));
+    cluster
+        .getSimulation()
+        .getNodes()
+        .forEach(node -> node.getDisk().setReportedSpace(DiskSpace.LOW));
+    cluster.getNetwork().partition(KvCluster.listSiteNodes(3));
+
+    cluster.runFor(Duration.ofSeconds(120));
+
+    assertThat(readStoredValue(oldTimestamp)).isNull();
   }
 
   @Test
