@@ -1,7 +1,7 @@
-# A type change can make an index expression `json` (open)
+# A type change could make an index expression `json`
 
 - **Found by:** the tester of recent fixes to types.
 - **Symptom:** `ALTER COLUMN a TYPE json` is accepted under an index on `coalesce(a, a)`. PostgreSQL gives 42704.
 - **Cause:** `TypeChangeBinder` checks only plain key columns.
-- **Fix:** Not attempted, for lack of time.
-- **Test:** `OpenDifferenceTest.indexExpressionCannotBecomeJson`.
+- **Fix:** It also checks the new type of each expression.
+- **Test:** `TellerSqlTest`, with `teller-indexes.sql`.

@@ -93,6 +93,11 @@ public record ForeignKeyRules(
         declaredColumns);
   }
 
+  /** Returns whether new rows are checked, although stored rows may lack their parent. */
+  public boolean mayHaveOrphans() {
+    return (isNotValid || wasSuspended) && !skipsChecks;
+  }
+
   public boolean isSuspended() {
     return skipsChecks || skipsActions;
   }

@@ -20,6 +20,17 @@ public record IndexDefinition(
     this(name, tableName, columns, unique, null, null);
   }
 
+  /** Returns this definition as protocol version 8 can store it. */
+  public IndexDefinition removeSpellings() {
+    return new IndexDefinition(
+        name,
+        tableName,
+        columns,
+        unique,
+        predicate,
+        options == null ? null : options.withSpellings(List.of()));
+  }
+
   /**
    * One key: the table's column {@code name}, or {@code expression}, for which {@code name} stands
    * in a generated index name.

@@ -106,6 +106,10 @@ public record IndexDescriptor(
         .toList();
   }
 
+  public List<Spelling> listSpellings() {
+    return options == null ? List.of() : options.spellings();
+  }
+
   public boolean isInverted() {
     return options != null && options.isInverted();
   }
@@ -181,6 +185,19 @@ public record IndexDescriptor(
   }
 
   IndexDescriptor withDefinition(String newName, UnaryOperator<Expression> mapper) {
+    List<Expression> newExpressions = expressions.stream().map(mapper).toList();
+    Expression newPredicate = predicate == null ? null : mapper.apply(predicate);
+    List<Spelling> spellings =
+        listSpellings().stream()
+            .map(spelling -> spelling.mapExpressions(mapper))
+            .filter(Spelling::containsOperands)
+            .filter(
+                spelling ->
+                    Stream.concat(newExpressions.stream(), Stream.ofNullable(newPredicate))
+                        .anyMatch(
+                            expression ->
+                                Expressions.containsNode(expression, spelling.value()::equals)))
+            .toList();
     return new IndexDescriptor(
         keySpaceId,
         newName,
@@ -190,11 +207,11 @@ public record IndexDescriptor(
         requiredEqualityColumns,
         unique,
         constraint,
-        expressions.stream().map(mapper).toList(),
-        predicate == null ? null : mapper.apply(predicate),
+        newExpressions,
+        newPredicate,
         undeclaredColumnCount,
         isValid,
-        options);
+        options == null ? null : options.withSpellings(spellings));
   }
 
   /** Returns whether every release computes the same entries for this index. */

@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import java.util.List;
 
 /**
@@ -8,8 +9,13 @@ import java.util.List;
  *
  * @param keyClauses what follows each declared key, as {@code pg_get_indexdef} prints it
  * @param includedColumns those of INCLUDE, which are read from the row
+ * @param spellings empty before protocol version 9
  */
-public record IndexOptions(String method, List<String> keyClauses, List<Integer> includedColumns) {
+public record IndexOptions(
+    String method,
+    List<String> keyClauses,
+    List<Integer> includedColumns,
+    @AddedField List<Spelling> spellings) {
   /**
    * Returns whether a row has one entry for each of its {@link IndexTerms}, which are the only key.
    */
@@ -27,6 +33,11 @@ public record IndexOptions(String method, List<String> keyClauses, List<Integer>
         : new IndexOptions(
             method,
             newKeys.stream().map(key -> keyClauses.get(oldKeys.indexOf(key))).toList(),
-            includedColumns);
+            includedColumns,
+            spellings);
+  }
+
+  IndexOptions withSpellings(List<Spelling> newSpellings) {
+    return new IndexOptions(method, keyClauses, includedColumns, newSpellings);
   }
 }

@@ -274,6 +274,8 @@ public record TableDescriptor(
         || !Collections.disjoint(assigned, getClusteredIndex().columns())) {
       needed.set(0, columns.size());
     }
+    // A second update of a row checks these keys.
+    listKeysWithOrphans().forEach(key -> key.columns().forEach(needed::set));
     // The NULLs of unread columns would give rows the wrong entries in these indexes.
     indexes.stream()
         .filter(index -> !index.isPlain())
@@ -461,5 +463,16 @@ public record TableDescriptor(
       }
     }
     return false;
+  }
+
+  /** Returns the foreign keys that stored rows may violate. */
+  public List<ForeignKey> listKeysWithOrphans() {
+    List<ForeignKey> keys = List.of();
+    for (ForeignKey key : foreignKeys) {
+      if (key.getRules().mayHaveOrphans()) {
+        keys = Stream.concat(keys.stream(), Stream.of(key)).toList();
+      }
+    }
+    return keys;
   }
 }

@@ -95,6 +95,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
    */
   private boolean isVolatile;
 
+  /** The innermost running non-volatile routine whose caller was not planned for any write. */
+  private @Nullable String readOnlyRoutineName;
+
   /**
    * False only in procedures and DO blocks that a client has called outside a transaction block.
    */
@@ -124,6 +127,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
     this.cache = engine.getRoutineCache(caller.getCatalog());
     this.parent = callerEvaluation.findAttachment(RoutineExecution.class);
     this.searchPath = callerEvaluation.findAttachment(RoutineSearchPath.class);
+    this.readOnlyRoutineName = parent == null ? null : parent.readOnlyRoutineName;
     this.callDepth = parent == null ? 0 : parent.callDepth;
     SessionHistory history = callerEvaluation.findAttachment(SessionHistory.class);
     this.isAtomic =
@@ -151,12 +155,16 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
 
   @Override
   public @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments) {
-    return callRoutine(routineKey, arguments, attachRoutineState());
+    return callRoutine(routineKey, arguments, false, attachRoutineState());
   }
 
   @Override
   public @Nullable Object callRoutine(
-      String routineKey, @Nullable Object[] arguments, EvaluationContext context) {
+      String routineKey,
+      @Nullable Object[] arguments,
+      boolean mayWrite,
+      EvaluationContext context) {
+    String callerReadOnlyName = readOnlyRoutineName;
     boolean wasVolatile = isVolatile;
     boolean wasAtomic = isAtomic;
     RoutineSearchPath callerPath = searchPath;
@@ -179,6 +187,14 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
         routine = replacement;
       }
       isVolatile = routine.isVolatile();
+      if (isVolatile && mayWrite && readOnlyRoutineName != null) {
+        throw SqlErrors.createUnsupported(
+            "writing or locking rows in this call of the non-volatile function "
+                + readOnlyRoutineName);
+      }
+      if (!isVolatile && !mayWrite) {
+        readOnlyRoutineName = cache.getHeader(routineKey).descriptor().name();
+      }
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
@@ -187,6 +203,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
       callDepth--;
       triggerDepth = callerTriggerDepth;
       isVolatile = wasVolatile;
+      readOnlyRoutineName = callerReadOnlyName;
       isAtomic = wasAtomic;
       searchPath = callerPath;
       cache = callerCache;
@@ -453,7 +470,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
     Runnable settingsRestorer = session == null ? () -> {} : session.saveSettings();
     Runnable pathRestorer = searchPath == null ? () -> {} : searchPath.createUndoAction();
-    ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
+    ReplacedRowTracker tracker = ReplacedRowTracker.findTracker(evaluation);
     Runnable trackerRestorer = tracker == null ? () -> {} : tracker.createUndoAction();
     SchemaChangeHost host = evaluation.findAttachment(SchemaChangeHost.class);
     Runnable schemaRestorer = host == null ? () -> {} : host.createUndoAction();

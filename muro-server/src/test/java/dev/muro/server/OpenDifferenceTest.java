@@ -80,38 +80,6 @@ class OpenDifferenceTest extends ClusterTestBase {
         "INSERT INTO accounts VALUES (1, 100), (2, 100)");
   }
 
-  @Test
-  @ExpectedFailure(bug = "interval-array-cast-is-refused", message = ANSWER + "error 0A000")
-  void computedArrayIsCastToRestrictedIntervals() {
-    first.assertSameAnswer(
-        "SELECT ARRAY[balance * interval '1 hour']::text::interval day[] FROM accounts");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "index-expression-becomes-json", message = ANSWER + "ALTER TABLE")
-  void indexExpressionCannotBecomeJson() {
-    first.runSetup(
-        "CREATE TABLE notes (body text)", "CREATE INDEX ON notes ((coalesce(body, body)))");
-    first.assertSameAnswer("ALTER TABLE notes ALTER body TYPE json USING body::json");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "stable-function-cannot-call-writer", message = ANSWER + "error 0A000")
-  void stableFunctionCallsAWritingOne() {
-    first.runSetup(
-        "CREATE FUNCTION add_card() RETURNS int LANGUAGE sql AS 'INSERT INTO cards VALUES (1, 1) RETURNING id'",
-        "CREATE FUNCTION get_card() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN add_card(); END'");
-    first.assertSameAnswer("SELECT get_card()");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "dumped-index-is-spelled-otherwise", message = ANSWER + "COALESCE")
-  void indexDefinitionKeepsItsSpelling() {
-    first.runSetup(
-        "CREATE TABLE flags (id int, active bool); CREATE UNIQUE INDEX ON flags (id) WHERE active IS TRUE");
-    first.assertSameAnswer("SELECT indexdef FROM pg_indexes WHERE tablename = 'flags'");
-  }
-
   /** PostgreSQL refuses the exchange of keys in either row order. */
   @Test
   @ExpectedFailure(bug = "invalid-statements-are-accepted", message = ANSWER + "UPDATE 2")
@@ -133,8 +101,8 @@ class OpenDifferenceTest extends ClusterTestBase {
 
   @Test
   @ExpectedFailure(bug = "insert-blocks-writers-of-read-rows", message = ANSWER + "error 55P03")
-  void insertBlocksNoUpdateOfItsSource() {
-    first.runSetup("BEGIN", "INSERT INTO cards SELECT id, NULL FROM accounts");
+  void insertBlocksNoUpdateOfAColumnThatItRead() {
+    first.runSetup("BEGIN", "INSERT INTO cards SELECT id, NULL FROM accounts WHERE balance <> 0");
     second.runSetup("SET lock_timeout = 200");
     second.assertSameAnswer("UPDATE accounts SET balance = 0 WHERE id = 1");
   }

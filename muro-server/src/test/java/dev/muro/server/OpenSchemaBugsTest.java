@@ -3,7 +3,6 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.schema.store.CatalogSizes;
-import dev.muro.testing.ExpectedFailure;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,18 +79,5 @@ class OpenSchemaBugsTest extends ClusterTestBase {
 
   private static int measureCatalogBytes() {
     return CatalogSizes.measureStoredBytes(cluster.getNode(3).getCatalog());
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "rewritten-orphan-is-not-checked",
-      message = "Expecting code to raise a throwable")
-  void secondUpdateOfAnOrphanChecksItsKey() throws SQLException {
-    executeSql(
-        "CREATE TABLE keepers (id int PRIMARY KEY); CREATE TABLE strays AS SELECT 7 AS keeper, 0 AS amount",
-        "ALTER TABLE strays ADD FOREIGN KEY (keeper) REFERENCES keepers NOT VALID");
-
-    assertSqlState(
-        "23503", "DO 'BEGIN UPDATE strays SET amount = 1; UPDATE strays SET amount = 2; END'");
   }
 }

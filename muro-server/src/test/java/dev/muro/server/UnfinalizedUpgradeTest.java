@@ -109,6 +109,16 @@ class UnfinalizedUpgradeTest {
           .as("a plan that the previous release evaluates alike")
           .anyMatch(line -> line.contains("date_trunc"));
 
+      assertThat(
+              executeSql(
+                  connection,
+                  "CREATE INDEX ON payments (due) WHERE (term IS NULL) IS TRUE",
+                  "SELECT indexdef FROM pg_indexes WHERE tablename = 'payments'"))
+          .as("an index without the spelling that the previous release cannot decode")
+          .singleElement()
+          .asString()
+          .contains("COALESCE");
+
       MembershipProtocol.finalizeUpgrade(cluster.openSession());
       assertThat(executeSql(connection, definition, "SELECT 5::amount")).containsExactly("5");
     }

@@ -61,3 +61,8 @@ CREATE VIEW star_json AS SELECT to_jsonb(column1) FROM star_source t, LATERAL (V
 ALTER TABLE star_source ADD c int; ALTER TABLE star_source RENAME a TO renamed
 SELECT * FROM star_values, star_json
 DROP VIEW star_values, star_json; DROP TABLE star_source
+# A computed array gets the field restriction of its elements.
+CREATE TABLE terms (id int PRIMARY KEY, lengths interval[]); INSERT INTO terms VALUES (1, '{"1 day 3 hours","25:01:02",NULL}'), (2, NULL); CREATE DOMAIN whole_hours AS interval hour
+SELECT ARRAY[id * interval '100 hours']::text::interval day[], lengths::interval minute[], lengths::whole_hours[]::text FROM terms
+UPDATE terms SET lengths = lengths::interval hour[] WHERE lengths::interval day[] = '{"1 day",0,NULL}' RETURNING lengths
+DROP TABLE terms; DROP DOMAIN whole_hours

@@ -31,3 +31,15 @@ CREATE FUNCTION move_seats() RETURNS int LANGUAGE sql AS 'UPDATE seats SET id = 
 INSERT INTO seats VALUES (1, 2, 3), (2, move_seats(), 1)
 INSERT INTO seats VALUES (1, 2, 2), (2, move_seats(), 1)
 DROP TABLE seats, halls; DROP FUNCTION move_seats
+# A transaction's second update of a row checks its unchanged key.
+CREATE TABLE keepers (id int PRIMARY KEY); CREATE TABLE strays (id int PRIMARY KEY, keeper int, amount int); INSERT INTO keepers VALUES (1); INSERT INTO strays VALUES (1, 7, 0), (2, 1, 0), (3, NULL, 0), (4, 8, 0)
+ALTER TABLE strays ADD FOREIGN KEY (keeper) REFERENCES keepers NOT VALID
+UPDATE strays SET amount = 1
+DO 'BEGIN UPDATE strays SET amount = 1; UPDATE strays SET amount = 2; END'
+UPDATE strays SET amount = amount + 1 WHERE id = 1; UPDATE strays SET amount = amount + 1 WHERE id = 1
+UPDATE strays SET id = 11 WHERE id = 1; UPDATE strays SET amount = 0 WHERE id = 11
+UPDATE strays SET amount = amount + 1 WHERE id = 1; UPDATE strays SET amount = 5 WHERE id = 4 AND amount < 0; UPDATE strays SET amount = 6 WHERE id = 4; UPDATE strays SET amount = 0 WHERE id = NULL
+UPDATE strays SET amount = 7 WHERE id IN (2, 3); UPDATE strays SET amount = amount + 1 WHERE id = 2; UPDATE strays SET amount = amount + 1 WHERE id = 3
+DO 'BEGIN BEGIN UPDATE strays SET amount = 3; PERFORM 1 / 0; EXCEPTION WHEN division_by_zero THEN NULL; END; UPDATE strays SET amount = amount + 4; END'
+TABLE strays
+DROP TABLE strays, keepers

@@ -44,3 +44,18 @@ CREATE TABLE people (id int PRIMARY KEY, parent int)
 ALTER TABLE IF EXISTS ONLY people ADD CONSTRAINT people_parent FOREIGN KEY (parent) REFERENCES people
 INSERT INTO people VALUES (1, 2)
 DROP TABLE people
+# An expression cannot become json.
+CREATE TABLE memos (body text); CREATE INDEX ON memos ((coalesce(body, body)))
+ALTER TABLE memos ALTER body TYPE json USING body::json
+ALTER TABLE memos ALTER body TYPE jsonb USING body::jsonb
+DROP TABLE memos
+# A definition keeps the syntax by which PostgreSQL matches the restored index.
+CREATE TABLE flags (id int, active bool, a int, b bigint, t text, code varchar(4))
+CREATE UNIQUE INDEX f1 ON flags (id) WHERE active IS TRUE; CREATE INDEX f2 ON flags (id DESC) WHERE active IS NOT TRUE AND (a > 1) IS FALSE
+CREATE INDEX f3 ON flags ((active IS NOT FALSE), nullif(a, 0), nullif(t, '%s'), coalesce(active, false)) WHERE a IS DISTINCT FROM 1 AND t IS NOT DISTINCT FROM 'x'
+CREATE INDEX f4 ON flags ((CASE a WHEN 1 THEN 'x' WHEN 2 THEN t END)) WHERE (a, b, t) >= (id, 2, 'c'); CREATE INDEX f5 ON flags (id) WHERE (code IS NULL) IS TRUE
+INSERT INTO flags VALUES (1, true), (1, true) ON CONFLICT (id) WHERE active IS TRUE DO NOTHING
+ALTER TABLE flags RENAME active TO is_open
+ALTER TABLE flags ALTER code TYPE varchar(8)
+SELECT regexp_replace(indexdef, '\s', '', 'g') FROM pg_indexes WHERE tablename = 'flags'
+DROP TABLE flags

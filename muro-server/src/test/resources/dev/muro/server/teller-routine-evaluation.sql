@@ -72,3 +72,18 @@ DISCARD PLANS
 CREATE FUNCTION list_counted_rows() RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN RETURN QUERY EXECUTE 'SELECT 7; SELECT 8; SELECT 9 WHERE false'; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n * 10 + FOUND::int; END $$
 SELECT list_counted_rows()
 DROP FUNCTION list_counted_rows
+# A non-volatile function may call a writing one, and does not see its rows.
+CREATE TABLE logged (n int); CREATE TABLE sources (id int PRIMARY KEY, v bigint); INSERT INTO sources VALUES (1, 1), (2, 2), (3, 3)
+CREATE FUNCTION log_number(k int) RETURNS int LANGUAGE sql AS 'INSERT INTO logged VALUES (k) RETURNING n'
+CREATE FUNCTION count_logged(k int) RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN IF k > 0 THEN PERFORM log_number(k); END IF; RETURN (SELECT count(*) FROM logged); END'
+CREATE FUNCTION wrap_count(k int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT count_logged(k)'
+CREATE FUNCTION compare_counts() RETURNS bigint LANGUAGE plpgsql AS 'DECLARE n bigint := wrap_count(5); BEGIN RETURN n * 100 + (SELECT count(*) FROM logged); END'
+CREATE FUNCTION write_directly() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN INSERT INTO logged VALUES (0); RETURN log_number(1); END'
+SELECT count_logged(1)
+SELECT id, wrap_count(id), count_logged(1) FROM sources
+SELECT compare_counts()
+SELECT write_directly()
+UPDATE sources SET v = wrap_count(0) RETURNING v
+SELECT id FROM sources WHERE count_logged(-id) > 0 ORDER BY id LIMIT 2
+SELECT count(*), sum(n) FROM logged
+DROP FUNCTION write_directly, compare_counts, wrap_count, count_logged, log_number; DROP TABLE logged, sources

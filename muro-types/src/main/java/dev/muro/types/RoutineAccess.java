@@ -13,10 +13,11 @@ public interface RoutineAccess {
 
   /**
    * As above, with the role and search path of {@code caller}. A statement may evaluate one of its
-   * expressions while one of its routines is running.
+   * expressions while one of its routines is running. {@code mayWrite} tells whether it was planned
+   * for the writes of this call.
    */
   @Nullable Object callRoutine(
-      String routineKey, @Nullable Object[] arguments, EvaluationContext caller);
+      String routineKey, @Nullable Object[] arguments, boolean mayWrite, EvaluationContext caller);
 
   /** Returns the number of trigger functions and referential actions that are running. */
   int getTriggerDepth();

@@ -8,6 +8,7 @@ import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.Spelling;
 import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.UserType;
@@ -302,7 +303,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
     List<String> clauses = listKeyClauses(table, index);
     List<String> items = new ArrayList<>();
     for (Expression key : listKeyValues(table, index)) {
-      items.add(formatIndexKey(table, key) + clauses.get(items.size()));
+      items.add(formatIndexKey(table, index, key) + clauses.get(items.size()));
     }
     return "CREATE %sINDEX %s ON %s USING %s (%s)%s%s"
         .formatted(
@@ -316,7 +317,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
                 : " INCLUDE " + formatColumns(table, options.includedColumns()),
             index.predicate() == null
                 ? ""
-                : " WHERE " + formatExpression(table, index.predicate()));
+                : " WHERE " + formatExpression(table, index.predicate(), index.listSpellings()));
   }
 
   static String formatRules(TableDescriptor table, ForeignKeyRules rules) {
@@ -332,15 +333,19 @@ public record Definitions(Catalog catalog, SearchPath path) {
         : " ON " + event + " " + action.name().replace('_', ' ');
   }
 
-  String formatIndexKey(TableDescriptor table, Expression key) {
-    String text = formatExpression(table, key);
+  String formatIndexKey(TableDescriptor table, IndexDescriptor index, Expression key) {
+    String text = formatExpression(table, key, index.listSpellings());
     if (key.type().kind() == TypeKind.JSON) {
       // An earlier release has created the index, which compares in this way.
       return "((" + text + ")::jsonb)";
     }
     Expression value = removeImplicitCast(key);
     return value instanceof Expression.ColumnReference
-            || (value instanceof Expression.Call && text.endsWith(")") && !text.startsWith("("))
+            || ((value instanceof Expression.Call
+                    || value instanceof Expression.Coalesce
+                    || value instanceof Expression.Case)
+                && text.endsWith(")")
+                && !text.startsWith("("))
         ? text
         : "(" + text + ")";
   }
@@ -352,11 +357,20 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   public String formatExpression(TableDescriptor table, Expression expression) {
+    return formatExpression(table, expression, List.of());
+  }
+
+  String formatExpression(TableDescriptor table, Expression expression, List<Spelling> spellings) {
     String tableName = Schemas.splitName(catalog, table.name()).name();
     return ExpressionPrinter.print(
         expression,
         column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()),
         (node, printer) -> {
+          for (Spelling spelling : spellings) {
+            if (spelling.value().equals(node)) {
+              return spelling.formatText(printer);
+            }
+          }
           if (StoredRows.isWholeRow(node, table)) {
             return Identifiers.quoteIfNeeded(tableName)
                 + (table.listColumnNames().contains(tableName) ? ".*" : "");

@@ -60,7 +60,7 @@ record IndexRows(CatalogRows rows, TableDescriptor table, IndexDescriptor index)
     List<String> expressions =
         keys.stream()
             .filter(key -> !(key instanceof Expression.ColumnReference))
-            .map(key -> definitions.formatExpression(table, key))
+            .map(key -> definitions.formatExpression(table, key, index.listSpellings()))
             .toList();
     rows.addRow(
         BaseTable.INDEXES,
@@ -75,7 +75,9 @@ record IndexRows(CatalogRows rows, TableDescriptor table, IndexDescriptor index)
                 .toList()),
         CatalogRows.toArray(clauses, IndexRows::encodeOrder),
         expressions.isEmpty() ? null : String.join(", ", expressions),
-        index.predicate() == null ? null : definitions.formatExpression(table, index.predicate()),
+        index.predicate() == null
+            ? null
+            : definitions.formatExpression(table, index.predicate(), index.listSpellings()),
         index.isValid(),
         SqlArray.of(
             IntStream.range(0, keys.size())
@@ -85,7 +87,7 @@ record IndexRows(CatalogRows rows, TableDescriptor table, IndexDescriptor index)
                                 method, keys.get(position).type().kind(), clauses.get(position))
                             .getOid())
                 .toList()),
-        CatalogRows.toArray(columns, key -> definitions.formatIndexKey(table, key)));
+        CatalogRows.toArray(columns, key -> definitions.formatIndexKey(table, index, key)));
   }
 
   private static long encodeOrder(String keyClause) {

@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.ReplacedRowAccess;
 import java.util.ArrayList;
@@ -31,12 +32,50 @@ public final class ReplacedRowTracker {
 
   private final List<Subscription> subscriptions = new ArrayList<>(0);
 
+  /** Bounds {@link #possibleOrphans}. Further rows are not checked again. */
+  private static final long MAX_ORPHAN_HEAP_BYTES = 4 << 20;
+
+  /** The updated rows of the tables that have {@link TableDescriptor#listKeysWithOrphans}. */
+  private @Nullable PackedKeySet possibleOrphans;
+
+  public static @Nullable ReplacedRowTracker findTracker(EvaluationContext evaluation) {
+    Owner owner = evaluation.findAttachment(Owner.class);
+    return owner == null ? null : owner.getReplacedRowTracker();
+  }
+
+  /** Returns whether {@link #recordPossibleOrphan} has the row, whose keys an update must check. */
+  static boolean isPossibleOrphan(
+      EvaluationContext evaluation, TableDescriptor table, @Nullable Object[] primaryKey) {
+    ReplacedRowTracker tracker = findTracker(evaluation);
+    return tracker != null
+        && tracker.possibleOrphans != null
+        && tracker.possibleOrphans.containsKey(ModifiedRows.encodeIdentity(table.id(), primaryKey));
+  }
+
+  /** Records an update of a row that may lack its parent. */
+  static void recordPossibleOrphan(
+      EvaluationContext evaluation, TableDescriptor table, @Nullable Object[] primaryKey) {
+    ReplacedRowTracker tracker = findTracker(evaluation);
+    AttemptAccess attempt = evaluation.findAttachment(AttemptAccess.class);
+    if (tracker == null || attempt == null) {
+      return;
+    }
+    PackedKeySet rows =
+        tracker.possibleOrphans == null ? new PackedKeySet() : tracker.possibleOrphans;
+    tracker.possibleOrphans = rows;
+    int count = rows.size();
+    if (rows.estimateHeapBytes() < MAX_ORPHAN_HEAP_BYTES) {
+      rows.addKey(ModifiedRows.encodeIdentity(table.id(), primaryKey));
+    }
+    if (rows.size() > count) {
+      attempt.addReplayAction(() -> rows.retainOldestKeys(count));
+    }
+  }
+
   /** Returns the tracker of the transaction of {@code evaluation}, if it has a subscription. */
   public static @Nullable ReplacedRowTracker findActive(EvaluationContext evaluation) {
-    Owner owner = evaluation.findAttachment(Owner.class);
-    return owner == null || !owner.getReplacedRowTracker().isActive()
-        ? null
-        : owner.getReplacedRowTracker();
+    ReplacedRowTracker tracker = findTracker(evaluation);
+    return tracker != null && tracker.isActive() ? tracker : null;
   }
 
   public boolean isActive() {
@@ -126,10 +165,14 @@ public final class ReplacedRowTracker {
   public Runnable createUndoAction() {
     Map<Subscription, Integer> counts = new HashMap<>();
     subscriptions.forEach(subscription -> counts.put(subscription, subscription.rows.size()));
-    return () ->
-        subscriptions.forEach(
-            subscription ->
-                subscription.rows.retainOldestKeys(counts.getOrDefault(subscription, 0)));
+    int orphanCount = possibleOrphans == null ? 0 : possibleOrphans.size();
+    return () -> {
+      subscriptions.forEach(
+          subscription -> subscription.rows.retainOldestKeys(counts.getOrDefault(subscription, 0)));
+      if (possibleOrphans != null) {
+        possibleOrphans.retainOldestKeys(orphanCount);
+      }
+    };
   }
 
   /** The replaced rows for one query. */

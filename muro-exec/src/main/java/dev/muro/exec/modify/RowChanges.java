@@ -3,6 +3,7 @@ package dev.muro.exec.modify;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -213,6 +214,7 @@ public final class RowChanges {
       replaceRemainingGroups(writer, rows, mayHaveMoved);
     } else {
       writer.updateRows(table, oldRows, newRows, loadedColumns);
+      recheckOrphans(writer, oldRows, newRows);
       ReplacedRowTracker.recordNewRows(context.evaluation(), table, newRows);
     }
   }
@@ -250,6 +252,7 @@ public final class RowChanges {
       recordReplacements(oldRows);
       List<@Nullable Object[]> newRows = listNewRows(oldRows, rows);
       writer.updateRows(table, oldRows, newRows, loadedColumns, indexes);
+      recheckOrphans(writer, oldRows, newRows);
       ReplacedRowTracker.recordNewRows(context.evaluation(), table, newRows);
     }
     vacatedRows.reset();
@@ -268,6 +271,29 @@ public final class RowChanges {
       newRows.add(assignValues(oldRows.get(index), replacements.get(index)));
     }
     return newRows;
+  }
+
+  /** As in PostgreSQL, a transaction's second update of a row checks its unchanged keys too. */
+  private void recheckOrphans(
+      TableWriter writer, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    List<ForeignKey> keys = table.listKeysWithOrphans();
+    if (keys.isEmpty()) {
+      return;
+    }
+    List<@Nullable Object[]> repeatedRows = new ArrayList<>();
+    for (int index = 0; index < oldRows.size(); index++) {
+      if (ReplacedRowTracker.isPossibleOrphan(
+          context.evaluation(), table, ModifiedRows.selectPrimaryKey(table, oldRows.get(index)))) {
+        repeatedRows.add(newRows.get(index));
+      }
+    }
+    newRows.forEach(
+        row ->
+            ReplacedRowTracker.recordPossibleOrphan(
+                context.evaluation(), table, ModifiedRows.selectPrimaryKey(table, row)));
+    if (!repeatedRows.isEmpty()) {
+      keys.forEach(key -> writer.checkReferences(table, key, repeatedRows));
+    }
   }
 
   private void recordReplacements(List<@Nullable Object[]> oldRows) {

@@ -107,6 +107,13 @@ public final class WritePipeline implements AutoCloseable {
    * update}.
    */
   public OptionalInt tryUpdateAtLeader(DeferredUpdate update) {
+    TableDescriptor table = update.getTable();
+    boolean mayBeOrphan = !table.listKeysWithOrphans().isEmpty();
+    if (mayBeOrphan
+        && ReplacedRowTracker.isPossibleOrphan(
+            evaluation, table, update.evaluatePrimaryKey(evaluation))) {
+      return OptionalInt.empty();
+    }
     OptionalInt rowCount =
         switch (chooseStrategy(update)) {
           case UPDATE_AT_COMMIT ->
@@ -118,7 +125,11 @@ public final class WritePipeline implements AutoCloseable {
         };
     ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
     if (tracker != null && rowCount.orElse(0) > 0) {
-      tracker.recordReplacement(update.getTable(), update.evaluatePrimaryKey(evaluation));
+      tracker.recordReplacement(table, update.evaluatePrimaryKey(evaluation));
+    }
+    if (mayBeOrphan && rowCount.orElse(0) > 0) {
+      ReplacedRowTracker.recordPossibleOrphan(
+          evaluation, table, update.evaluatePrimaryKey(evaluation));
     }
     return rowCount;
   }

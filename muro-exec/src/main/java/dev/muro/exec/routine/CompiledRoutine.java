@@ -259,7 +259,8 @@ public final class CompiledRoutine {
   }
 
   private BoundStatement checkVolatility(BoundStatement bound) {
-    if (!(bound.action() instanceof BoundStatement.Query query && !query.locksRows())) {
+    // The host checks each call of a writing routine.
+    if (!(bound.action() instanceof BoundStatement.Query) || bound.effects().hasLockingClause()) {
       checkMayWrite();
     }
     return bound;

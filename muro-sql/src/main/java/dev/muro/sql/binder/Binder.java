@@ -122,8 +122,12 @@ public final class Binder {
       typedContext.setCursor(isCursor);
       bound = bindStatement(statement, typedContext);
     }
-    BoundStatement.Action fallback =
-        bindFallback(bound, context, perRow -> bindStatement(statement, perRow));
+    Function<BindContext, BoundStatement> binder = target -> bindStatement(statement, target);
+    BoundStatement writingForm = bindWritingForm(bound, context, binder);
+    if (writingForm != null) {
+      return writingForm;
+    }
+    BoundStatement.Action fallback = bindFallback(bound, context, binder);
     return new BoundStatement(
         bound.action(),
         bound.parameterTypes(),
@@ -165,7 +169,43 @@ public final class Binder {
                 ? bindStatement(statement, target)
                 : target.bindRoutineBody(boundBody, () -> bindStatement(statement, target));
     BoundStatement bound = binder.apply(context);
-    return addEffects(bound, slotTypes, context, bindFallback(bound, context, binder));
+    BoundStatement writingForm = bindWritingForm(bound, context, binder);
+    return writingForm != null
+        ? writingForm
+        : addEffects(bound, slotTypes, context, bindFallback(bound, context, binder));
+  }
+
+  /**
+   * Binds the statement again if one of its non-volatile routines may call a writing one. Returns
+   * null where no writing function can be called. The statement then fails only if it reaches such
+   * a call.
+   */
+  private static @Nullable BoundStatement bindWritingForm(
+      BoundStatement bound, BindContext first, Function<BindContext, BoundStatement> binder) {
+    if (!first.getRoutineUsage().hasIndirectWrite()) {
+      return null;
+    }
+    BindContext context = new BindContext(first.getNames(), bound.parameterTypes(), null);
+    context.setVariables(first.getVariables());
+    context.setCursor(first.isCursor());
+    context.getRoutineUsage().allowIndirectWrites();
+    try {
+      BoundStatement writing = binder.apply(context);
+      return new BoundStatement(
+          writing.action(),
+          bound.parameterTypes(),
+          writing.resultColumns(),
+          List.copyOf(context.getNamedRelations()),
+          context.getNames().getDependencies(),
+          context.getRoutineUsage().getEffects(),
+          context.getPlanHeapBytes(),
+          null);
+    } catch (MuroException error) {
+      if (error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED) {
+        return null;
+      }
+      throw error;
+    }
   }
 
   /** Returns the {@link BoundStatement#fallbackAction} of {@code bound}. */

@@ -420,13 +420,9 @@ public final class ExpressionBuilder {
     IntervalField field =
         IntervalField.findRestriction(type.kind().isArray() ? type.getElementType() : type)
             .orElse(IntervalField.SECOND);
-    if (field == IntervalField.SECOND) {
+    // The binder keeps the cast of an array at the gateway.
+    if (field == IntervalField.SECOND || type.kind().isArray()) {
       return cast;
-    }
-    if (type.kind().isArray()) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a cast of a computed value to " + type + " is not supported");
     }
     Expression unit = Constant.of(field.getKeyword(), SqlType.TEXT);
     if (cast.operand() instanceof Call call

@@ -69,6 +69,7 @@ public final class GatewayFunctions {
   private static final String VOLATILE_CALL = "routine_volatile";
   private static final String WRITING_CALL = "routine_writing";
 
+  private static final String LOCAL_VALUE = "local_value";
   private static final String USER_RELATION = "user_relation";
   private static final String ROW_RECHECK = "is_row_current";
 
@@ -162,15 +163,19 @@ public final class GatewayFunctions {
                   ConstraintMode.valueOf((String) values[1]));
           return "";
         });
-    FunctionBody.NullAware callBody =
-        (values, context) ->
-            context
-                .getAttachment(RoutineAccess.class)
-                .callRoutine(
-                    (String) requireNonNull(values[0]),
-                    Arrays.copyOfRange(values, 1, values.length),
-                    context);
+    functions.addStable(
+        PlanFunctions.PREFIX + LOCAL_VALUE, List.of(ANY), ANY, (values, _) -> values[0]);
     for (String name : List.of(STABLE_CALL, VOLATILE_CALL, WRITING_CALL)) {
+      boolean mayWrite = name.equals(WRITING_CALL);
+      FunctionBody.NullAware callBody =
+          (values, context) ->
+              context
+                  .getAttachment(RoutineAccess.class)
+                  .callRoutine(
+                      (String) requireNonNull(values[0]),
+                      Arrays.copyOfRange(values, 1, values.length),
+                      mayWrite,
+                      context);
       functions.add(
           new FunctionDefinition(
               PlanFunctions.PREFIX + name,
@@ -185,6 +190,7 @@ public final class GatewayFunctions {
   public static boolean isGatewayFunction(String name) {
     return SEQUENCE_FUNCTION_NAMES.contains(name)
         || OTHER_NAMES.contains(name)
+        || name.equals(PlanFunctions.PREFIX + LOCAL_VALUE)
         || MonitoringFunctions.needsCluster(name)
         || LockFunctions.isLockFunction(name)
         || PrivilegeFunctions.NAMES.contains(name);
@@ -226,6 +232,11 @@ public final class GatewayFunctions {
                 Stream.of(Expression.Constant.of(routineKey, SqlType.TEXT)), arguments.stream())
             .toList(),
         type);
+  }
+
+  /** Returns {@code value} in a form that no other node evaluates. */
+  public static Expression pinToGateway(Expression value) {
+    return PlanFunctions.call(LOCAL_VALUE, List.of(value), value.type());
   }
 
   /** Returns the negation of {@link ReplacedRowAccess#isReplaced}. */

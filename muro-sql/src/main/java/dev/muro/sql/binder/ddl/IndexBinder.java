@@ -7,6 +7,7 @@ import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.Spelling;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -15,7 +16,7 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.Scope;
-import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.expression.SpellingRecorder;
 import dev.muro.sql.binder.query.ColumnNames;
 import dev.muro.sql.binder.query.FromBinder;
 import dev.muro.sql.plan.BoundStatement;
@@ -27,14 +28,20 @@ import dev.muro.types.function.Extension;
 import dev.muro.types.function.IndexTerms;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Binds the keys and the predicate of {@code create}. */
-record IndexBinder(BindContext context, Statement.CreateIndex create) {
+/** Binds the keys and the predicate of {@code create}, and collects their {@code spellings}. */
+record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelling> spellings) {
+  IndexBinder(BindContext context, Statement.CreateIndex create) {
+    this(context, create, new LinkedHashSet<>());
+  }
+
   IndexDefinition bindIndex() {
     List<IndexDefinition.Column> columns = new ArrayList<>();
     for (Statement.IndexColumn column : create.columns()) {
@@ -117,6 +124,7 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
         create.columns().stream().anyMatch(column -> column.nullsFirst() != column.descending());
     if (method.equals("btree")
         && !hasNullOrder
+        && spellings.isEmpty()
         && create.includedColumns().isEmpty()
         && create.columns().stream().allMatch(column -> column.operatorClass() == null)) {
       return null;
@@ -136,7 +144,8 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
         create.columns().stream().map(this::formatKeyClause).toList(),
         create.includedColumns().stream()
             .map(context.getNames().resolveTable(create.table())::getColumnIndex)
-            .toList());
+            .toList(),
+        List.copyOf(spellings));
   }
 
   private String formatKeyClause(Statement.IndexColumn column) {
@@ -217,13 +226,17 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
     FromBinder.Source row =
         new FromBinder(context, Scope.EMPTY, null)
             .bindTable(context.getNames().resolveTable(create.table()), null, false);
-    Expression value =
-        Expressions.foldConstants(
-            row.relation()
-                .resolve(
-                    typeCheck.apply(
-                        new ExpressionBinder(context, row.scope(), "index expressions")
-                            .bindWithoutSubquery(expr))));
+    SpellingRecorder binder = new SpellingRecorder(context, row.scope());
+    UnaryOperator<Expression> finisher =
+        bound -> Expressions.foldConstants(row.relation().resolve(bound));
+    Expression value = finisher.apply(typeCheck.apply(binder.bindWithoutSubquery(expr)));
+    binder.getSpellings().stream()
+        .map(spelling -> spelling.mapExpressions(finisher))
+        .filter(
+            spelling ->
+                !(spelling.value() instanceof Expression.Constant)
+                    && Expressions.containsNode(value, spelling.value()::equals))
+        .forEach(spellings::add);
     if (Expressions.getVolatility(value) != Volatility.IMMUTABLE) {
       throw new MuroException(
           SqlState.INVALID_OBJECT_DEFINITION,

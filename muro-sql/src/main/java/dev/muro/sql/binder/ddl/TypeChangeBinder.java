@@ -109,10 +109,21 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
         };
     table.checks().forEach(check -> rebinder.accept(check.condition()));
     for (IndexDescriptor index : table.indexes()) {
+      index.listSpellings().stream()
+          .filter(spelling -> !mayChangeMeaning(spelling.value(), columns))
+          .forEach(
+              spelling -> {
+                rebinder.accept(spelling.value());
+                spelling.operands().forEach(rebinder);
+              });
       for (Expression old :
           Stream.concat(index.expressions().stream(), Stream.ofNullable(index.predicate()))
               .toList()) {
         rebinder.accept(old);
+        SqlType newType = expressions.getOrDefault(old, old).type();
+        if (newType.kind() != old.type().kind()) {
+          IndexBinder.checkKeyType(newType);
+        }
         if (expressions.containsKey(old) && mayChangeMeaning(old, columns)) {
           // A conversion, even one that changes no value, rebuilds the indexes.
           retyped.stream()

@@ -38,7 +38,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names in the expressions of one clause and builds typed expressions. */
-public final class ExpressionBinder {
+public sealed class ExpressionBinder permits SpellingRecorder {
   private static final String AGGREGATE_ARGUMENTS = "aggregate arguments";
   private final BindContext context;
   private final ExpressionBuilder builder;

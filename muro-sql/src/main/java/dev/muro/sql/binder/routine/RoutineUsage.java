@@ -61,6 +61,11 @@ public final class RoutineUsage {
   /** Unlike {@link #writesRows}, it ignores the namesakes that no call can reach. */
   private boolean callsWritingRoutine;
 
+  /** Whether a non-volatile routine may call a writing one. */
+  private boolean hasIndirectWrite;
+
+  private boolean allowsIndirectWrites;
+
   private boolean sharesLocks;
   private boolean hasLockingClause;
   private boolean hasKeyShareClause;
@@ -121,6 +126,15 @@ public final class RoutineUsage {
 
   public boolean callsWritingRoutine() {
     return callsWritingRoutine;
+  }
+
+  public boolean hasIndirectWrite() {
+    return hasIndirectWrite;
+  }
+
+  /** Makes a non-volatile routine count as writing if it may call a writing one. */
+  public void allowIndirectWrites() {
+    allowsIndirectWrites = true;
   }
 
   public boolean writesRows() {
@@ -257,7 +271,16 @@ public final class RoutineUsage {
         routine.volatility() == Volatility.VOLATILE
             && !(spans.isEmpty() && catalogTables.isEmpty());
     sharesLocks |= hasSharedLock(words);
-    boolean writes = routine.volatility() == Volatility.VOLATILE && hasWrite(words);
+    boolean writesIndirectly =
+        routine.volatility() != Volatility.VOLATILE
+            && !routine.returnsTrigger()
+            && hasWrite(words)
+            && WritingRoutines.mayWrite(
+                catalog, routine, resolver.getSearchPath(), RoutineUsage::hasWrite);
+    hasIndirectWrite |= writesIndirectly;
+    boolean writes =
+        (routine.volatility() == Volatility.VOLATILE && hasWrite(words))
+            || (writesIndirectly && allowsIndirectWrites);
     needsGateway = true;
     callsRoutines = true;
     if (runsAfterWrites) {

@@ -8,6 +8,7 @@ import dev.muro.common.CancellationScope;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
+import dev.muro.types.function.Volatility;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -39,7 +40,10 @@ final class WritingRoutines {
     this.catalog = catalog;
   }
 
-  /** {@code writeFilter} tells from the words of a single body whether that writes. */
+  /**
+   * {@code writeFilter} tells from the words of a single body whether that writes. For a
+   * non-volatile {@code routine}, only volatile bodies count.
+   */
   static boolean mayWrite(
       Catalog catalog,
       RoutineDescriptor routine,
@@ -51,7 +55,9 @@ final class WritingRoutines {
       CancellationScope.checkCancellation();
       Call call = search.pending.remove();
       Set<String> words = RoutineParser.collectWords(call.routine(), catalog);
-      if (writeFilter.test(words)) {
+      if (writeFilter.test(words)
+          && (routine.volatility() == Volatility.VOLATILE
+              || call.routine().volatility() == Volatility.VOLATILE)) {
         return true;
       }
       // A changed path can outlast the routine.
