@@ -15,6 +15,9 @@
   | Serve only the built-in rows | A wrong answer: the driver would decode the arrays of existing enums as text for the connection's lifetime. |
   | Make `CREATE TYPE` wait for every node | One dead node would block migrations. |
   | Treat the list as any other read | Chosen. It gets 57P03 unless the session allows stale reads. |
+- **Failed attempt:** Every change of `pg_type` left a fence in all groups, as a revocation does, and any one group could then confirm the list. `driverListsTheArrayTypes` passed, but two simulations failed.
+  Each table has a row type and an array type, so `CREATE TABLE` got 57P03 while an unrelated group lacked its majority. And a site that reaches no majority, which is the bug's case, still got 57P03. It was undone.
+- **Why no fix exists for that site:** It receives the same messages whether or not the others have created a table. So its answer is outdated in one of the two cases, unless they may create none while any site is cut off.
 - **Cost:** `CREATE TYPE` of `citext`, `geometry`, `hstore`, `lo` and `vector` gets 0A000; with these, R2DBC's lookup is constant.
   postgres.js and Sequelize list all types, so at a cut-off site they need `muro.max_staleness` in their startup options.
 - **asyncpg** describes each array type before its first use, with a recursive query that `TypeLookup` cannot analyze, so `$1::int[]` got 57P03.
