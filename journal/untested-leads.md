@@ -7,7 +7,7 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. Many sessions can each keep four small cursors, which only the heap's guard counts. |
 | Storage | A disk that fills between `RunIngester`'s check and its undo record. By reading, the node restarts with its data, as after a failed flush. |
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
-| Schema changes | Two clients that keep changing schemas could starve a third that changes it in a routine; plain statements took 0.4 to 2.6 s on three sites. Slice changes have not run beside writers and crashes. |
+| Schema changes | Slice changes have not run beside writers and crashes. |
 | Upgrade | The checksums of a `SliceChange` differ between the builds, so a leader change between its passes may give a false XX001. A rolling upgrade twice cancelled a rewrite whose session's node stopped. |
 | Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |

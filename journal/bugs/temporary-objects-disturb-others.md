@@ -1,4 +1,4 @@
-# A role without grants disturbs others through temporary objects (partly fixed)
+# A role without grants disturbs others through temporary objects
 
 - **Found by** a review of the code, and the testers of privileges and of triggers.
 
@@ -7,7 +7,24 @@
 | Temporary views filled the catalog, and a superuser's `CREATE TABLE` got 54000. | One stored value, without a limit per role | 8 MiB for a role, and 16 MiB for all |
 | Dropping a temporary function or type gave other transactions 40001. | It fenced all tables. | No fence unless a permanent definition names that schema |
 | After a permanent table had used a temporary enum, the node dropped no more temporary tables. | The cleanup ended at its first failure. | It goes on. Such a type stays, without its schema's tables; PostgreSQL would drop the column. |
+| A copy into a temporary table blocked the writers of its source. | It share-locked what it read. | Such a transaction reads a snapshot, and is ordered there (`PrivateScope`). |
+| An open transaction with `CREATE TEMP TABLE`, or `DROP TABLE IF EXISTS` of nothing, blocked all schema changes and revocations. | Every change locked the catalog until the end of its transaction. | It locks only for the commit, as below. |
 
-- **Still open:** `INSERT INTO temporary_table SELECT` share-locks the rows that it reads, and an open transaction that has created a temporary table holds the catalog's lock.
-  A temporary table is replicated and in the catalog, so these are ordinary writes. Validating instead of locking would give 40001 to reports that succeed today. `REVOKE TEMPORARY` prevents both.
-- **Test:** `TemporaryObjectTest`, whose `copyIntoATemporaryTableBlocksNoWriter` is an expected failure.
+## Temporary changes without the lock
+
+A dry run of each change tells whether it stays within temporary schemas (`SchemaChangeLocker`). If so, the transaction edits a private copy without the lock. The commit, or a later permanent change, locks the
+catalog and moves the changes to it (`TemporaryChanges`).
+
+| Hazard | Answer |
+|---|---|
+| Two transactions allocate the same key space. | They reserve from the counter of bulk loads, in a commit of its own. |
+| The commit carries a newer version, and so passes the fences in between. | It compares its names in both catalogs. If routines make those incomplete, it compares its keys with the fenced ones. |
+| A temporary view or default uses an object that was dropped meanwhile. | The commit gets 40001. PostgreSQL would block the drop. |
+| A revocation must hold for the open transaction. | Privileges come from the newest catalog, with the temporary objects added. |
+| Migrations rely on the lock even for a statement that fails or does nothing. | A role that can create permanent objects still takes it then. |
+
+- **Rejected:** Committing each temporary change at once would need a second commit for every rollback, and would show the tables to others early.
+- **Cost:** One more commit of the system group for each such statement that allocates key spaces. A `COPY` into a table that is new in such a transaction is no bulk load, so the limit of 4 GiB applies.
+  The commit waits for an open migration, where the first change used to.
+- **Not covered:** `ALTER ROLE` of one's own password, and `ALTER DEFAULT PRIVILEGES`, are permanent changes that any role may make, and hold the lock.
+- **Test:** `TemporaryObjectTest` and `UnlockedChangeTest`.

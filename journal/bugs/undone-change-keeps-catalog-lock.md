@@ -1,9 +1,11 @@
-# An undone schema change keeps the catalog's lock (partly fixed)
+# An undone schema change kept the catalog's lock
 
 - **Found by:** reading, during the fix of [a failed commit that kept it](failed-commit-keeps-catalog-lock.md).
-- **Symptom:** After `ROLLBACK TO` had undone a `CREATE TABLE`, other sessions' schema changes waited until the transaction ended.
+- **Symptom:** After `ROLLBACK TO` or a handler had undone a `CREATE TABLE`, other sessions' schema changes waited until the transaction ended.
 - **Cause:** Only the end of the transaction released the catalog's lock.
-- **Fix:** `ROLLBACK TO` releases it, and drops its read, if nothing else was read since the savepoint and the transaction had pinned that version (`ExplicitLockTest.undoneSchemaChangeBlocksNoOther`).
-- **Still open:** Other reads stay in the read set, and can be of the undone table's key spaces, which the next schema change reuses. Releasing the lock would then trade the wait for a 40001.
-  A routine's handler keeps the lock too.
-- **Test:** `OpenDifferenceTest.undoneSchemaChangeThatReadRowsBlocksNoOther`.
+- **First fix:** `ROLLBACK TO` released it if nothing else was read since the savepoint. Other reads can be of the undone table's key spaces, which the next schema change reused.
+  It also [forgot what the lock had protected](undo-forgets-catalog-reads.md).
+- **Fix:** A lock that is taken under a savepoint has a savepoint number of its own, so that the undo releases it and its read alone, and keeps all row locks. While it can be released,
+  new key spaces are reserved outside the catalog, and are never reused. The transaction continues [as one with temporary changes](temporary-objects-disturb-others.md#temporary-changes-without-the-lock).
+- **Cost:** One more commit for each such statement that allocates key spaces.
+- **Test:** `UnlockedChangeTest.undoneChangeBlocksNoOther` and `ExplicitLockTest.undoneSchemaChangeBlocksNoOther`.

@@ -465,7 +465,9 @@ public record Catalog(
     }
     int lastKeySpaceId =
         table.listKeySpaces().stream()
-            .filter(id -> id < FIRST_RESERVED_KEY_SPACE)
+            // An edit that allocates from a reservation runs with its first identifier.
+            .filter(
+                id -> id < FIRST_RESERVED_KEY_SPACE || nextKeySpaceId >= FIRST_RESERVED_KEY_SPACE)
             .reduce(0, Math::max);
     return new Catalog(
         version + 1,

@@ -20,7 +20,6 @@ import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,9 +64,21 @@ public final class SchemaChanger {
     this.tableSizes = tableSizes;
   }
 
-  /** Locks the catalog for the schema changes of {@code transaction}. */
-  public SchemaTransaction beginChanges(KvTransaction transaction, ReadMode lockMode) {
-    return new SchemaTransaction(store, rewrites, transaction, lockMode, sequences, tableSizes);
+  /** Begins the schema changes of {@code transaction}, which has the version of {@code base}. */
+  public SchemaTransaction beginChanges(KvTransaction transaction, StoredCatalog base) {
+    return new SchemaTransaction(store, rewrites, transaction, base, sequences, tableSizes);
+  }
+
+  /** Returns the definitions to which {@code change} leads, apart from the layouts of tables. */
+  public Catalog predictCatalog(BoundStatement.SchemaChange change, Catalog catalog) {
+    if (change instanceof BoundStatement.AlterInSteps(var steps)) {
+      Catalog result = catalog;
+      for (Function<Catalog, BoundStatement.SchemaChange> step : steps) {
+        result = predictCatalog(step.apply(result), result);
+      }
+      return result;
+    }
+    return new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).applyChange(change).catalog();
   }
 
   /** Returns whether {@link #changeOnline} can run {@code change}. */

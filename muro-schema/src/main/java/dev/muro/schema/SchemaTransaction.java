@@ -1,7 +1,6 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RewriteJob;
@@ -10,19 +9,14 @@ import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
-import dev.muro.catalog.Schemas;
-import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Shadow;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TypeChange;
-import dev.muro.catalog.ViewDescriptor;
-import dev.muro.catalog.Views;
-import dev.muro.catalog.access.Authorizer;
 import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
+import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -33,17 +27,14 @@ import dev.muro.schema.rewrite.AllowedSitePlacer;
 import dev.muro.schema.rewrite.PostponedRewrites;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.sequence.SequenceAllocator;
-import dev.muro.schema.sequence.StatementSequences;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
+import dev.muro.schema.store.KeySpaceReserver;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.schema.store.TemporaryChanges;
 import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.hint.KeyHints;
-import dev.muro.table.read.TableCursor;
-import dev.muro.table.read.TableReader;
-import dev.muro.table.read.TableScan;
 import dev.muro.table.rewrite.DomainValidation;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.RowConversion;
@@ -52,34 +43,39 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The schema changes of one transaction, which take effect atomically with its writes.
  *
- * <p>It locks the catalog, and applies each change to a private copy that the transaction's later
- * statements are bound to. Rows that a change validates or indexes stay share-locked, so no writer
- * with the old schema can commit to them before the fence that precedes the commit.
+ * <p>It applies each change to a private copy of a committed catalog, its base, and the
+ * transaction's later statements are bound to that copy. Changes of permanent objects need the
+ * catalog's lock. {@link TemporaryChanges} need it only for the commit, and until then can move to
+ * a newer base.
+ *
+ * <p>Rows that a change validates or indexes stay share-locked, so no writer with the old schema
+ * can commit to them before the fence that precedes the commit.
  */
 public final class SchemaTransaction {
-  private static final int FILL_BATCH_ROWS = 8192;
-
   private final CatalogStore store;
   private final RewriteService rewrites;
   private final KvTransaction transaction;
   private final ToDoubleFunction<TableDescriptor> tableSizes;
   private final SequenceAllocator sequences;
   private final SequenceAlterations alterations;
-  private final StoredCatalog original;
+  private final KeySpaceReserver reserver;
 
   /** The key spaces of the tables that were changed or removed since {@code original}. */
   private final Set<Span> usedSpans = new LinkedHashSet<>();
@@ -87,13 +83,24 @@ public final class SchemaTransaction {
   /** The keys that bulk loads have committed, until the transaction itself may have. */
   private volatile List<Span> loadedSpans = List.of();
 
+  private StoredCatalog original;
   private StoredCatalog current;
+  private boolean isLocked;
+
+  /** Releases the catalog's lock; null unless a savepoint precedes that. */
+  private @Nullable Runnable lockRelease;
+
+  private boolean hasRebased;
+  private boolean isUndone = true;
+
+  /** A state to which {@link #restoreSchema} can return. */
+  public record Checkpoint(Catalog base, Catalog schema, boolean isLocked, boolean isUndone) {}
 
   SchemaTransaction(
       CatalogStore store,
       RewriteService rewrites,
       KvTransaction transaction,
-      ReadMode lockMode,
+      StoredCatalog base,
       SequenceAllocator sequences,
       ToDoubleFunction<TableDescriptor> tableSizes) {
     this.sequences = sequences;
@@ -102,13 +109,108 @@ public final class SchemaTransaction {
     this.rewrites = rewrites;
     this.transaction = transaction;
     this.tableSizes = tableSizes;
-    original = store.lockCatalog(transaction, lockMode);
-    if (original.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
-      throw new MuroException(SqlState.OBJECT_IN_USE, "the schema cannot change during a restore");
+    reserver = new KeySpaceReserver(store);
+    original = base;
+    current = base;
+  }
+
+  /**
+   * Locks the catalog and makes it the base. Returns false if {@code validator} rejects it, or it
+   * conflicts with the changes so far; the transaction must then end.
+   */
+  public boolean tryLockCatalog(ReadMode mode, Predicate<StoredCatalog> validator) {
+    AtomicReference<@Nullable StoredCatalog> result = new AtomicReference<>();
+    Runnable read = () -> result.set(store.lockCatalog(transaction, mode));
+    Runnable release = null;
+    if (transaction.hasSavepoint()) {
+      release = transaction.runRevocableReads(read);
+    } else {
+      read.run();
     }
-    // The lock can be lost without notice, so the fences of a concurrent change must still apply.
-    transaction.setSchemaVersion(original.catalog().version());
-    current = original;
+    StoredCatalog locked = Objects.requireNonNull(result.get());
+    try {
+      checkNotRestoring(locked);
+      if (release != null) {
+        // The base outlasts that read, and so must be replicated.
+        Futures.await(transaction.confirmReads());
+      }
+      // The lock can be lost without notice, so the fences of a concurrent change must still apply.
+      isLocked =
+          validator.test(locked)
+              && tryRebase(locked)
+              && !(hasRebased && reserver.hasLostReservations());
+    } finally {
+      if (!isLocked && release != null) {
+        release.run();
+      }
+    }
+    lockRelease = isLocked ? release : null;
+    return isLocked;
+  }
+
+  /**
+   * Makes {@code newer} the base of these unlocked changes and gives the transaction its version,
+   * unless they conflict.
+   */
+  public boolean tryRebase(StoredCatalog newer) {
+    boolean isNewer = newer.catalog().version() != original.catalog().version();
+    Catalog rebased = isNewer ? tryRebase(createCheckpoint(), newer.catalog()) : current.catalog();
+    if (rebased == null) {
+      return false;
+    }
+    hasRebased |= isNewer && !isUndone;
+    original = newer;
+    current = newer.withCatalog(rebased);
+    transaction.setSchemaVersion(newer.catalog().version());
+    return true;
+  }
+
+  private static @Nullable Catalog tryRebase(Checkpoint state, Catalog newer) {
+    TemporaryChanges changes =
+        state.isUndone()
+            ? new TemporaryChanges(state.base(), state.schema(), Set.of())
+            : TemporaryChanges.findBetween(state.base(), state.schema());
+    return changes == null || changes.conflictsWith(newer) ? null : changes.applyTo(newer);
+  }
+
+  /** Returns the committed {@code newest} with these changes, even if they conflict. */
+  public Catalog applyChangesTo(Catalog newest) {
+    TemporaryChanges changes =
+        isLocked || newest.version() <= original.catalog().version()
+            ? null
+            : TemporaryChanges.findBetween(original.catalog(), current.catalog());
+    return changes == null ? current.catalog() : changes.applyTo(newest);
+  }
+
+  public boolean isLocked() {
+    return isLocked;
+  }
+
+  /** Returns whether no change is in effect, so that an ordinary commit can replace this one's. */
+  public boolean isUndone() {
+    return isUndone && !isLocked;
+  }
+
+  public StoredCatalog getBase() {
+    return original;
+  }
+
+  public KvTransaction getTransaction() {
+    return transaction;
+  }
+
+  /** Returns {@code relationNames} without the tables that the base lacks. */
+  public List<String> omitNewTables(Collection<String> relationNames) {
+    return relationNames.stream()
+        .filter(
+            name ->
+                original.catalog().findTable(name).isPresent()
+                    || current.catalog().findTable(name).isEmpty())
+        .toList();
+  }
+
+  public Checkpoint createCheckpoint() {
+    return new Checkpoint(original.catalog(), current.catalog(), isLocked, isUndone);
   }
 
   /** Returns the catalog with this transaction's changes. Its version identifies nothing. */
@@ -117,16 +219,33 @@ public final class SchemaTransaction {
   }
 
   /**
-   * Returns to {@code earlier}, a result of {@link #getSchema}, or to the locked catalog if that is
-   * null. The caller undoes the writes. The undone key spaces stay allocated, since the commit
-   * clears them.
+   * Returns to {@code earlier}, or to the base if that is null, and releases a later lock. The
+   * caller undoes the writes. The undone key spaces stay allocated, since the commit clears them.
    */
-  public void restoreSchema(@Nullable StoredCatalog earlier) {
-    setCatalog(
-        (earlier == null ? original : earlier)
-            .catalog()
-            .raiseNextKeySpaceId(current.catalog().nextKeySpaceId()));
+  public void restoreSchema(@Nullable Checkpoint earlier) {
+    Catalog base = original.catalog();
+    Catalog restored =
+        earlier == null
+            ? base
+            : earlier.base().version() == base.version()
+                ? earlier.schema()
+                : tryRebase(earlier, base);
+    if (restored == null) {
+      throw createConflictError();
+    }
+    setCatalog(restored.raiseNextKeySpaceId(current.catalog().nextKeySpaceId()));
     alterations.undoChanges(current.catalog());
+    isUndone = earlier == null || earlier.isUndone();
+    // The next change would reuse a key space that was not reserved, and has this one's locks.
+    if (lockRelease != null
+        && (earlier == null || !earlier.isLocked())
+        && current.catalog().nextKeySpaceId() == base.nextKeySpaceId()) {
+      discardLoadedRows();
+      usedSpans.removeAll(current.catalog().selectUsedSpans(usedSpans));
+      lockRelease.run();
+      lockRelease = null;
+      isLocked = false;
+    }
   }
 
   /** Undoes the use of the altered sequences, unless the transaction may have committed. Blocks. */
@@ -136,17 +255,60 @@ public final class SchemaTransaction {
 
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
+    checkNotRestoring(original);
+    isUndone = false;
     Catalog before = current.catalog();
     editSchema(change, context);
-    if (current.catalog().equals(before)) {
-      return;
+    if (!current.catalog().equals(before)) {
+      setCatalog(
+          Ownership.assignNewObjects(
+              before,
+              getFencedCatalog(),
+              CurrentRole.getId(context.getEvaluationContext()),
+              change instanceof BoundStatement.TableRewrite));
     }
-    setCatalog(
-        Ownership.assignNewObjects(
-            before,
-            current.catalog(),
-            CurrentRole.getId(context.getEvaluationContext()),
-            change instanceof BoundStatement.TableRewrite));
+  }
+
+  /** Without the lock, the requests of sequences must meet the fences after the base. */
+  private Catalog getFencedCatalog() {
+    return isLocked
+        ? current.catalog()
+        : current.catalog().withVersion(original.catalog().version());
+  }
+
+  private static void checkNotRestoring(StoredCatalog stored) {
+    if (stored.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
+      throw new MuroException(SqlState.OBJECT_IN_USE, "the schema cannot change during a restore");
+    }
+  }
+
+  private static MuroException createConflictError() {
+    return new MuroException(
+        SqlState.SERIALIZATION_FAILURE, "the schema changed during the transaction");
+  }
+
+  /** Returns {@code draft}, or repeats its {@code edit} if the lock may not last to the commit. */
+  private RewriteTarget allocateKeySpaces(
+      RewriteTarget draft, Function<Catalog, RewriteTarget> edit) {
+    return isLocked && (lockRelease == null || !transaction.hasSavepoint())
+        ? draft
+        : reserver.repeatEdit(current.catalog(), draft, edit);
+  }
+
+  private void changeLayout(LayoutChange change, StatementContext context) {
+    Function<Catalog, RewriteTarget> edit =
+        catalog -> RewriteTarget.of(catalog.applyLayoutChange(change));
+    rewriteTables(allocateKeySpaces(edit.apply(current.catalog()), edit), context);
+    current = current.withCatalog(getFencedCatalog());
+  }
+
+  private CatalogEditor createEditor(Catalog catalog, Consumer<BoundStatement.Notice> notices) {
+    return new CatalogEditor(
+        catalog,
+        tableSizes,
+        notices,
+        store.getTopology().isVersionActive(9),
+        rewrites.getMonotonicNanos());
   }
 
   private void editSchema(BoundStatement.SchemaChange change, StatementContext context) {
@@ -158,7 +320,7 @@ public final class SchemaTransaction {
       for (var layout = types.findPreparation(current.catalog());
           layout.isPresent();
           layout = types.findPreparation(current.catalog())) {
-        rewriteTables(RewriteTarget.of(current.catalog().applyLayoutChange(layout.get())), context);
+        changeLayout(layout.get(), context);
       }
     }
     Catalog before = current.catalog();
@@ -192,13 +354,12 @@ public final class SchemaTransaction {
     }
     detachChildren(change, context);
     RewriteTarget target =
-        new CatalogEditor(
-                current.catalog(),
-                tableSizes,
-                notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()),
-                store.getTopology().isVersionActive(9),
-                rewrites.getMonotonicNanos())
-            .applyChange(change);
+        allocateKeySpaces(
+            createEditor(
+                    current.catalog(),
+                    notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()))
+                .applyChange(change),
+            catalog -> createEditor(catalog, _ -> {}).applyChange(change));
     if (change instanceof BoundStatement.CreateTable create
         && !current.catalog().containsName(create.definition().name())) {
       target =
@@ -249,23 +410,23 @@ public final class SchemaTransaction {
     List<LayoutChange.Recluster> changes =
         new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).listDetachments(change);
     if (!changes.isEmpty()) {
-      rewriteTables(
-          RewriteTarget.of(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes))),
-          context);
+      isUndone = false;
+      changeLayout(new LayoutChange.ReclusterTables(changes), context);
     }
   }
 
   /**
    * Moves {@code table} to key spaces that a {@link BulkLoad} can fill, if this transaction has
    * created or truncated it, and it has no rows, no foreign key and no part in an inferred path.
-   * Otherwise returns null.
+   * Otherwise returns null, as it does without the lock, since the load needs the commit's version.
    */
   public @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
-    if (original.catalog().tables().containsKey(table.id())
+    if (!isLocked
+        || original.catalog().tables().containsKey(table.id())
         || !table.foreignKeys().isEmpty()
         || table.hasInferredParent()
         || current.catalog().movesOrphans(table)
-        || hasRows(table)) {
+        || new DataChanges(store, transaction).hasRows(current.catalog(), table)) {
       return null;
     }
     setCatalog(
@@ -293,17 +454,6 @@ public final class SchemaTransaction {
     }
   }
 
-  private boolean hasRows(TableDescriptor table) {
-    TableCursor cursor =
-        new TableReader(current.catalog(), transaction, KeyHints.NONE)
-            .scanSuffixes(TableScan.ofWholeRows(table, false), StorageKeys.ALL_SUFFIXES);
-    List<TableCursor.Match> page = cursor.readNext(1);
-    while (page != null && page.isEmpty()) {
-      page = cursor.readNext(1);
-    }
-    return page != null;
-  }
-
   /** Drops the tables with ON COMMIT DROP. It must precede {@link #commit}. */
   public void dropTablesAtCommit(StatementContext context) {
     List<String> droppedNames =
@@ -316,13 +466,16 @@ public final class SchemaTransaction {
   }
 
   /**
-   * Fences the affected tables, commits the transaction, and starts to delete dropped data. After a
-   * failure the caller must roll back.
+   * Fences the affected tables, commits the transaction, which must hold the lock, and starts to
+   * delete dropped data. After a failure the caller must roll back.
    */
   public void commit() {
     Catalog before = original.catalog();
     Catalog after = current.catalog();
-    if (after.nextKeySpaceId() == before.nextKeySpaceId()
+    Invariants.check(isLocked, "schema changes were committed without the catalog's lock");
+    usedSpans.removeAll(after.selectUsedSpans(usedSpans));
+    if (usedSpans.isEmpty()
+        && after.nextKeySpaceId() == before.nextKeySpaceId()
         && after.tables().equals(before.tables())
         && after.views().equals(before.views())
         && after.objects().equals(before.objects())) {
@@ -334,100 +487,47 @@ public final class SchemaTransaction {
     }
     TemporaryObjects.checkSize(before, after);
     long version = before.version() + 1;
-    List<Span> fencedSpans = listFencedSpans(before, after);
-    usedSpans.removeAll(after.selectUsedSpans(usedSpans));
+    List<Span> fencedSpans = FencedSpans.listForChange(before, after);
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     StoredCatalog result =
         RetiredRewrites.finishAbandonedJobs(
             before,
             original.withCatalog(
                 store
-                    .retainConstraints(before, recordDataChanges(after), dropped.spans())
+                    .retainConstraints(
+                        before,
+                        new DataChanges(store, transaction).recordDataChanges(before, after),
+                        dropped.spans())
                     .withVersion(version)));
     // Precedes the lock on the version, which the readers of the views need for their commits.
-    ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
+    ViewLocks.recordChange(transaction, FencedSpans.listChangedViews(before, after), version);
     store.writeCatalog(transaction, result);
     if (!usedSpans.isEmpty()) {
       dropped.checkUnused(after);
       DroppedSpanCollector.recordSpans(transaction, dropped);
     }
-    if (Revocations.existBetween(before, after)) {
+    boolean hasRevocations = Revocations.existBetween(before, after);
+    if (hasRevocations) {
       rewrites.fenceAllGroups(version, transaction);
     }
-    if (!fencedSpans.isEmpty()) {
-      rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
+    try {
+      if (!fencedSpans.isEmpty()) {
+        rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
+      }
+      transaction.setSchemaVersion(version);
+      loadedSpans = List.of();
+      alterations.keepChanges();
+      store.announceCatalog(result, Futures.await(transaction.commit()));
+    } catch (MuroException e) {
+      if (hasRevocations) {
+        store.startVersionCommit(version);
+      }
+      throw e;
     }
-    transaction.setSchemaVersion(version);
-    loadedSpans = List.of();
-    alterations.keepChanges();
-    store.announceCatalog(result, Futures.await(transaction.commit()));
     if (!usedSpans.isEmpty()) {
       rewrites.startClearing(dropped);
     }
     rewrites.awaitPropagation();
-  }
-
-  /** Adds to {@code after} what a recovery needs to find the data that this commit can lose. */
-  private Catalog recordDataChanges(Catalog after) {
-    Catalog before = original.catalog();
-    List<TableDescriptor> removedTables = DataRemoval.listRemovedTables(before, after);
-    Catalog result = after;
-    for (TableDescriptor table : after.tables().values()) {
-      // Its rows may be copies of a removed table's, as after a rewrite.
-      if (!removedTables.isEmpty()
-          && !before.tables().containsKey(table.id())
-          && !Schemas.isTemporary(after, table.name())
-          && hasRows(table)) {
-        result = new RowRewrite(table.id(), RowRewrite.UNCOMMITTED, false).addTo(result);
-      }
-    }
-    List<String> descriptions = new ArrayList<>(DataRemoval.describeTables(removedTables));
-    descriptions.addAll(DataRemoval.describeDroppedColumns(before, after));
-    return RowRewrite.recordCommit(
-        store.recordRemovals(result, descriptions), store::estimateCommitTimestamp);
-  }
-
-  /**
-   * Returns the keys of changed tables and sequences, and of the tables whose writers check them.
-   */
-  private static List<Span> listFencedSpans(Catalog before, Catalog after) {
-    Set<Span> spans = new LinkedHashSet<>(Schemas.listHiddenSpans(before, after));
-    for (TableDescriptor table : before.tables().values()) {
-      if (!table.equals(after.tables().get(table.id()))) {
-        spans.addAll(table.listSpans());
-      }
-    }
-    for (TableDescriptor table : after.tables().values()) {
-      if (!table.equals(before.tables().get(table.id()))) {
-        Stream.concat(table.foreignKeys().stream(), Stream.ofNullable(table.parentKey()))
-            .map(key -> before.tables().get(key.referencedTableId()))
-            .filter(Objects::nonNull)
-            .forEach(target -> spans.addAll(target.listSpans()));
-      }
-    }
-    // A gateway that still has a view's old text learns of the change from the view's tables.
-    listChangedViews(before, after).forEach(view -> spans.addAll(Views.listSpans(before, view)));
-    TemporaryObjects.listAffectedTables(before, after)
-        .forEach(table -> spans.addAll(table.listSpans()));
-    listAlteredSequences(before, after)
-        .forEach(sequence -> spans.add(Span.ofKey(sequence.getCounterKey())));
-    return List.copyOf(spans);
-  }
-
-  /** Returns the sequences of {@code before} that derive other values in {@code after}. */
-  private static List<SequenceDescriptor> listAlteredSequences(Catalog before, Catalog after) {
-    Map<Long, SequenceDescriptor> retainedById =
-        after.listObjects(SequenceDescriptor.class).stream()
-            .collect(Collectors.toMap(SequenceDescriptor::getId, sequence -> sequence));
-    return before.listObjects(SequenceDescriptor.class).stream()
-        .filter(old -> !old.hasSameValuesAs(retainedById.getOrDefault(old.getId(), old)))
-        .toList();
-  }
-
-  private static List<ViewDescriptor> listChangedViews(Catalog before, Catalog after) {
-    return before.views().values().stream()
-        .filter(view -> !view.equals(after.views().get(view.name())))
-        .toList();
   }
 
   /** Returns the tables of {@code catalog} that {@code other} lacks, or has in another form. */
@@ -437,6 +537,14 @@ public final class SchemaTransaction {
   }
 
   private void setCatalog(Catalog catalog) {
+    // The caller has predicted that the change is temporary.
+    if (!isLocked
+        && TemporaryChanges.findBetween(original.catalog(), catalog) == null
+        && !tryLockCatalog(
+            ReadMode.EXPLICIT,
+            locked -> locked.catalog().version() == original.catalog().version())) {
+      throw createConflictError();
+    }
     streamChangedTables(current.catalog(), catalog)
         .forEach(table -> usedSpans.addAll(table.listSpans()));
     AllowedSitePlacer placer = rewrites.createPlacer(catalog);
@@ -484,36 +592,7 @@ public final class SchemaTransaction {
   }
 
   private void runPass(long rewriteId, TableBackfill.Pass pass, StatementContext context) {
-    StatementSequences values = sequences.createBulkAccess(current::catalog, FILL_BATCH_ROWS);
-    try {
-      runPass(rewriteId, pass, context, values);
-    } finally {
-      values.returnUnusedValues();
-    }
-  }
-
-  private void runPass(
-      long rewriteId,
-      TableBackfill.Pass pass,
-      StatementContext context,
-      StatementSequences values) {
-    for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
-      TableBackfill backfill = new TableBackfill(current.catalog(), table, pass);
-      Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;
-      while (suffixes != null) {
-        context.getCancellation().throwIfCancelled();
-        suffixes =
-            backfill
-                .processBatch(
-                    transaction,
-                    context
-                        .getEvaluationContext()
-                        .attach(values)
-                        .attach((Authorizer) current::catalog),
-                    suffixes,
-                    FILL_BATCH_ROWS)
-                .remainder();
-      }
-    }
+    new TransactionBackfill(sequences, transaction, getFencedCatalog(), context)
+        .runPass(rewriteId, pass);
   }
 }

@@ -88,18 +88,6 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "undone-change-keeps-catalog-lock", message = ANSWER + "error 55P03")
-  void undoneSchemaChangeThatReadRowsBlocksNoOther() {
-    first.runSetup(
-        "BEGIN",
-        "SAVEPOINT attempt",
-        "CREATE TABLE drafts AS TABLE accounts",
-        "ROLLBACK TO attempt");
-    second.runSetup("SET lock_timeout = 200");
-    second.assertSameAnswer("CREATE TABLE letters (id int)");
-  }
-
-  @Test
   @ExpectedFailure(bug = "insert-blocks-writers-of-read-rows", message = ANSWER + "error 55P03")
   void insertBlocksNoUpdateOfAColumnThatItRead() {
     first.runSetup("BEGIN", "INSERT INTO cards SELECT id, NULL FROM accounts WHERE balance <> 0");

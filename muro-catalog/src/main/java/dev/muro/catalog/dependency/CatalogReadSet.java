@@ -3,6 +3,7 @@ package dev.muro.catalog.dependency;
 import dev.muro.catalog.Catalog;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -58,5 +59,16 @@ public final class CatalogReadSet {
                     reads.catalog().version() == newest.version()
                         || new Dependencies(reads.dependencies())
                             .areUnchanged(reads.catalog(), newest));
+  }
+
+  /** Makes all lookups so far count as those of {@code newer}, if that gives the same outcomes. */
+  public boolean tryAdvanceTo(Catalog newer) {
+    if (!isUnchangedIn(newer)) {
+      return false;
+    }
+    List<Reads> earlier = List.copyOf(readsByVersion.values());
+    readsByVersion.clear();
+    earlier.forEach(reads -> addReads(newer, reads.dependencies()));
+    return true;
   }
 }

@@ -84,12 +84,14 @@ public abstract sealed class AbstractTransaction
   }
 
   private Catalog awaitCatalog(boolean needsEveryGrant) {
-    SchemaTransaction changes = catalog.findChanges();
     Catalog newest =
-        changes != null
-            ? changes.getSchema().catalog()
-            : new PrivilegeSource(services)
-                .awaitCatalog(options.maxStaleness().isPositive(), needsEveryGrant);
+        catalog.isLocked()
+            ? catalog.getSchema().catalog()
+            : catalog
+                .getChanges()
+                .applyTo(
+                    new PrivilegeSource(services)
+                        .awaitCatalog(options.maxStaleness().isPositive(), needsEveryGrant));
     ProvisionalLogin.checkSession(audit.getSettings(), () -> newest);
     return newest;
   }
@@ -97,6 +99,7 @@ public abstract sealed class AbstractTransaction
   @Override
   public final Optional<AccessControl> findOwnAccessControl() {
     return Optional.ofNullable(catalog.findChanges())
+        .filter(SchemaTransaction::isLocked)
         .map(changes -> AccessControl.of(changes.getSchema().catalog()));
   }
 

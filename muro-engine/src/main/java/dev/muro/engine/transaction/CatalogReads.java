@@ -6,6 +6,7 @@ import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.dependency.RelatedTables;
+import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -13,10 +14,11 @@ import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
-import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.schema.store.TemporaryChanges;
 import dev.muro.sql.BindException;
 import dev.muro.sql.RaisedException;
+import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
@@ -24,8 +26,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +58,16 @@ final class CatalogReads {
   /** The dependencies of all statements, any of which may still run as a cursor and fail. */
   private final Set<Dependencies> executedStatements = new LinkedHashSet<>();
 
-  /** The catalog of the last statement. */
+  /** The relations of the statements that an error has moved to {@link #readSet}. */
+  private final Set<String> earlierRelationNames = new LinkedHashSet<>(0);
+
+  /** A schema change that has failed or had no effect in {@code base}. */
+  private record IneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {}
+
+  /** Validated by their outcomes, since the binder leaves it to them to look up their names. */
+  private final List<IneffectiveChange> ineffectiveChanges = new ArrayList<>(0);
+
+  /** The committed catalog of the last statement. */
   private Catalog catalog = Catalog.EMPTY;
 
   private int executedDependencyCount;
@@ -65,32 +76,98 @@ final class CatalogReads {
   /** Whether {@link #executedStatements} lacks something that a statement may have used. */
   private boolean hasUnlistedDependencies;
 
+  private boolean hasQuery;
+
+  /** The same for a query, which may still be open as a cursor. */
+  private boolean hasUnlistedQuery;
+
   CatalogReads(EngineServices services) {
     this.services = services;
   }
 
   /**
    * Adds the views of {@code statement}, and its reads of the system catalog in {@code evaluation}.
+   *
+   * @param base its catalog without the transaction's own changes
    */
-  void addStatement(CompiledStatement statement, EvaluationContext evaluation) {
-    Dependencies dependencies = statement.getDependencies();
+  void addStatement(CompiledStatement statement, EvaluationContext evaluation, StoredCatalog base) {
+    addDependencies(statement.getBound(), base.catalog());
+    reliesOnFences |= statement.usesRelationsOrRoutines();
+    hasQuery |= statement.isQuery();
+    hasUnlistedQuery |=
+        statement.isQuery()
+            && (statement.getBound().effects().callsRoutines()
+                || executedDependencyCount > MAX_EXECUTED_DEPENDENCY_COUNT);
+    readSet.addReads(catalog, statement.getViewDependencies().getEntries());
+    if (!statement.getCatalogTables().isEmpty() && !tryRetainQuery(statement, evaluation, base)) {
+      readSet.addReads(catalog, statement.getCatalogTables().stream().map(Dependency::of).toList());
+    }
+  }
+
+  /** Adds {@code statement}, which is a schema change of {@code base} or the query of one. */
+  void addSchemaChange(BoundStatement statement, Catalog base) {
+    addDependencies(statement, base);
+    reliesOnFences = true;
+    if (statement.action() instanceof BoundStatement.Query) {
+      readSet.addReads(
+          base, statement.effects().catalogTables().stream().map(Dependency::of).toList());
+    } else {
+      // Its triggers and expressions can read any table.
+      hasUnlistedDependencies |=
+          statement.action() instanceof BoundStatement.Truncate
+              || statement.action() instanceof BoundStatement.AlterTable
+              || statement.action() instanceof BoundStatement.AlterTypes
+              || statement.action() instanceof BoundStatement.AlterInSteps;
+    }
+  }
+
+  /** Adds {@code change}, which has failed or had no effect. */
+  void addIneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {
+    if (change instanceof BoundStatement.ObjectChange) {
+      addRoles(base);
+    }
+    if (ineffectiveChanges.size() < MAX_QUERY_COUNT) {
+      ineffectiveChanges.add(new IneffectiveChange(change, base));
+    } else {
+      readSet.addWholeCatalog(base);
+    }
+  }
+
+  /** Adds the roles of {@code base}, which a binder looks up without a dependency. */
+  void addRoles(Catalog base) {
+    readSet.addReads(base, List.of(Dependency.of(BaseTable.ROLES)));
+  }
+
+  private boolean hasSameOutcomeIn(IneffectiveChange entry, Catalog newest) {
+    return entry.base().version() == newest.version()
+        || describeOutcome(entry.change(), entry.base())
+            .equals(describeOutcome(entry.change(), newest));
+  }
+
+  private String describeOutcome(BoundStatement.SchemaChange change, Catalog committed) {
+    try {
+      Catalog result = services.schemaChanger().predictCatalog(change, committed);
+      return TemporaryChanges.haveSameContent(committed, result) ? "no effect" : "an effect";
+    } catch (RuntimeException e) {
+      // It was bound to another catalog, whose columns and tables this one may lack.
+      return e.toString();
+    }
+  }
+
+  private void addDependencies(BoundStatement statement, Catalog base) {
+    Dependencies dependencies = statement.dependencies();
     if (executedDependencyCount <= MAX_EXECUTED_DEPENDENCY_COUNT
         && executedStatements.add(dependencies)) {
       executedDependencyCount += dependencies.getEntries().size();
     }
     hasUnlistedDependencies |=
-        statement.getBound().effects().callsRoutines()
+        statement.effects().callsRoutines()
             || executedDependencyCount > MAX_EXECUTED_DEPENDENCY_COUNT;
-    reliesOnFences |= statement.usesRelationsOrRoutines();
-    catalog = statement.getSchema().catalog();
-    readSet.addReads(catalog, statement.getViewDependencies().getEntries());
-    if (!statement.getCatalogTables().isEmpty() && !tryRetainQuery(statement, evaluation)) {
-      readSet.addReads(catalog, statement.getCatalogTables().stream().map(Dependency::of).toList());
-    }
+    catalog = base;
   }
 
-  void addBindError(BindException error) {
-    readSet.addReads(error.getCatalog(), error.getDependencies().getEntries());
+  void addBindError(BindException error, Catalog base) {
+    readSet.addReads(base, error.getDependencies().getEntries());
   }
 
   /**
@@ -109,6 +186,14 @@ final class CatalogReads {
     }
     executedStatements.forEach(
         dependencies -> readSet.addReads(catalog, dependencies.getEntries()));
+    executedStatements.stream()
+        .flatMap(Dependencies::streamRelationNames)
+        .limit(Math.max(0, MAX_EXECUTED_DEPENDENCY_COUNT - earlierRelationNames.size()))
+        .forEach(earlierRelationNames::add);
+    hasUnlistedQuery |=
+        hasQuery
+            && executedDependencyCount + earlierRelationNames.size()
+                > MAX_EXECUTED_DEPENDENCY_COUNT;
     executedStatements.clear();
     hasUnlistedDependencies = true;
     executedDependencyCount = 0;
@@ -124,36 +209,45 @@ final class CatalogReads {
    * since {@code pinned} guards a definition of a table whose keys they may have used.
    */
   boolean canSkipFences(Catalog pinned, Catalog newer) {
-    if (hasUnlistedDependencies) {
-      return false;
-    }
-    // The system catalog's rows are validated at the commit.
-    List<Dependency> dependencies =
-        executedStatements.stream()
-            .flatMap(statement -> statement.getEntries().stream())
-            .filter(entry -> entry.kind() != Dependency.Kind.SYSTEM_TABLE)
-            .distinct()
-            .toList();
-    return dependencies.stream().allMatch(entry -> entry.isUnchanged(pinned, newer))
-        && RelatedTables.areUnchanged(
-            executedStatements.stream().flatMap(Dependencies::streamRelationNames).toList(),
-            pinned,
-            newer);
+    return !hasUnlistedDependencies
+        && areNamesUnchanged(pinned, newer)
+        && areTablesUnchanged(pinned, newer);
   }
 
-  /**
-   * Fails with 40001 unless the transaction can continue with {@code locked}, whose version no
-   * earlier fence rejects.
-   */
-  void checkLockedCatalog(StoredCatalog locked, Supplier<Catalog> pinned) {
-    boolean skipsFences =
-        reliesOnFences
-            && locked.catalog().version() != pinned.get().version()
-            && !canSkipFences(pinned.get(), locked.catalog());
-    if (skipsFences || !areUnchangedIn(locked)) {
-      services.catalogStore().refreshCache();
-      throw new RetryTransactionException("the schema changed during the transaction");
-    }
+  /** Returns whether the names that the statements so far have looked up mean the same in both. */
+  boolean areNamesUnchanged(Catalog pinned, Catalog newer) {
+    // The system catalog's rows are validated at the commit.
+    return executedStatements.stream()
+        .flatMap(statement -> statement.getEntries().stream())
+        .filter(entry -> entry.kind() != Dependency.Kind.SYSTEM_TABLE)
+        .distinct()
+        .allMatch(entry -> entry.isUnchanged(pinned, newer));
+  }
+
+  /** Returns whether no query that may still be open can use a table that differs in both. */
+  boolean areCursorsUnaffected(Catalog pinned, Catalog newer) {
+    return !hasQuery || (!hasUnlistedQuery && areTablesUnchanged(pinned, newer));
+  }
+
+  private boolean areTablesUnchanged(Catalog pinned, Catalog newer) {
+    return RelatedTables.areUnchanged(
+        Stream.concat(
+                earlierRelationNames.stream(),
+                executedStatements.stream().flatMap(Dependencies::streamRelationNames))
+            .toList(),
+        pinned,
+        newer);
+  }
+
+  boolean reliesOnFences() {
+    return reliesOnFences;
+  }
+
+  /** As {@link CatalogReadSet#tryAdvanceTo}. */
+  boolean tryAdvanceTo(Catalog newer) {
+    boolean isAdvanced = readSet.tryAdvanceTo(newer);
+    catalog = isAdvanced ? newer : catalog;
+    return isAdvanced;
   }
 
   /** Returns a catalog with every change whose writes {@code transaction} has read. */
@@ -165,12 +259,14 @@ final class CatalogReads {
   }
 
   boolean isEmpty() {
-    return readSet.isEmpty() && catalogQueries.isEmpty();
+    return readSet.isEmpty() && catalogQueries.isEmpty() && ineffectiveChanges.isEmpty();
   }
 
   boolean areUnchangedIn(StoredCatalog newest) {
     return readSet.isUnchangedIn(newest.catalog())
-        && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(newest));
+        && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(newest))
+        && (ineffectiveChanges.isEmpty() || areNamesUnchanged(catalog, newest.catalog()))
+        && ineffectiveChanges.stream().allMatch(entry -> hasSameOutcomeIn(entry, newest.catalog()));
   }
 
   void releaseMemory() {
@@ -179,7 +275,8 @@ final class CatalogReads {
     }
   }
 
-  private boolean tryRetainQuery(CompiledStatement statement, EvaluationContext evaluation) {
+  private boolean tryRetainQuery(
+      CompiledStatement statement, EvaluationContext evaluation, StoredCatalog base) {
     if (!statement.readsOnlyCatalog() || catalogQueries.size() == MAX_QUERY_COUNT) {
       return false;
     }
@@ -196,7 +293,8 @@ final class CatalogReads {
             services.queries(),
             statement,
             statement.getPlan(true, evaluation),
-            evaluation.withoutBindings()));
+            evaluation.withoutBindings(),
+            base));
     return true;
   }
 

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link Leased} to {@link Unbound}, if nothing was read;
  *   <li>{@link Leased} to {@link AtSnapshot}, when a block opens its snapshot;
  *   <li>{@link AtSnapshot} to {@link Leased}, with the first lock or write;
- *   <li>{@link Leased} to {@link Locked}, with the first schema change;
- *   <li>{@link Locked} to {@link Leased}, if ROLLBACK TO undoes all changes and they read no row.
+ *   <li>{@link Leased} to {@link Changed}, with the first schema change.
  * </ul>
  */
 sealed interface CatalogState {
@@ -59,6 +58,9 @@ sealed interface CatalogState {
     }
   }
 
-  /** The transaction holds the catalog's lock, and uses the private copy of {@code changes}. */
-  record Locked(SchemaTransaction changes) implements CatalogState {}
+  /**
+   * The transaction uses the private copy of {@code changes}, whose base has every change that was
+   * acknowledged before the first statement.
+   */
+  record Changed(SchemaTransaction changes) implements CatalogState {}
 }

@@ -34,8 +34,10 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
     long startNanos = services.clock().getMonotonicNanos();
     SchemaTransaction schemaChanges = owner.catalog.findChanges();
     try {
-      if (schemaChanges != null) {
-        schemaChanges.dropTablesAtCommit(owner.resumeStatement().context());
+      if (schemaChanges != null && !schemaChanges.isUndone()) {
+        NestedAccess access = owner.resumeStatement();
+        schemaChanges.dropTablesAtCommit(access.context());
+        owner.catalog.getChanges().lockForCommit(access.transaction());
         schemaChanges.commit();
       } else if (transaction != null) {
         if (owner.isLocking()) {

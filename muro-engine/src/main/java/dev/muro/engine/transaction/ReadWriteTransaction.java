@@ -370,7 +370,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public long changeSchema(
       Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation) {
-    temporaryWrites.closeScope();
     return resumeStatement().applyRoutineChange(binder, evaluation);
   }
 

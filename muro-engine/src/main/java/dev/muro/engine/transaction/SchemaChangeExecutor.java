@@ -19,9 +19,7 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs one schema statement of {@code owner}: online if it can, and else under the catalog's lock.
- */
+/** Runs one schema statement of {@code owner}: online if it can, and else in its transaction. */
 record SchemaChangeExecutor(
     ReadWriteTransaction owner, CompiledStatement statement, StatementContext context) {
   /**
@@ -51,8 +49,7 @@ record SchemaChangeExecutor(
             .detachChildrenOnline(this::bindChange, change.getCommandTag(), context);
         throw new RetryTransactionException("tables were stored with the removed ones");
       } else {
-        OptionalLong rowCount =
-            new NestedAccess(owner, transactionSource.get(), context).applyChange(this::bindChange);
+        OptionalLong rowCount = applyChange(transactionSource.get());
         if (rowCount.isPresent()) {
           return "SELECT " + rowCount.getAsLong();
         }
@@ -60,6 +57,16 @@ record SchemaChangeExecutor(
       return change.getCommandTag();
     } catch (RewriteInProgressException e) {
       throw awaitRewrite(owner, e, isSingleStatement ? change : null);
+    }
+  }
+
+  private OptionalLong applyChange(KvTransaction transaction) {
+    try {
+      return new NestedAccess(owner, transaction, context)
+          .applyChange(this::bindChange, /* isNested= */ false);
+    } finally {
+      // Only now, since the change is bound again after a wait for the catalog's lock.
+      owner.catalog.getChanges().recordStatement(statement.getBound());
     }
   }
 

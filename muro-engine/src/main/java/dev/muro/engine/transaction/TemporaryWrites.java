@@ -51,7 +51,7 @@ final class TemporaryWrites {
     firstStatement = catalog == null ? statement : firstStatement;
     FunctionEffects effects = statement.getBound().effects();
     boolean writesRows =
-        !statement.isReadOnly() && !(statement.getAction() instanceof BoundStatement.Maintenance);
+        !statement.isReadOnly() && !(statement.getAction() instanceof BoundStatement.SchemaChange);
     if (effects.sharesLocks()
         || effects.hasLockingClause()
         || effects.readsAfterLock()

@@ -12,8 +12,8 @@ import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.engine.transaction.CatalogState.AtSnapshot;
+import dev.muro.engine.transaction.CatalogState.Changed;
 import dev.muro.engine.transaction.CatalogState.Leased;
-import dev.muro.engine.transaction.CatalogState.Locked;
 import dev.muro.engine.transaction.CatalogState.Pinned;
 import dev.muro.engine.transaction.CatalogState.Unbound;
 import dev.muro.exec.ResultCursor;
@@ -31,7 +31,6 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
@@ -64,8 +63,8 @@ import org.jspecify.annotations.Nullable;
  *       returns ({@link #executeWithCurrentRelations}).
  *   <li>A writer collects its views, its reads of the system catalog and the dependencies of its
  *       errors ({@link #recordExecution}, {@link #recordError}).
- *   <li>It validates them against the newest catalog under a lock, at its first schema change
- *       ({@link #lockCatalog}) or else at its commit ({@link #validateReads}).
+ *   <li>It validates them against the newest catalog, when it locks that for its schema changes
+ *       ({@link TransactionChanges}) or else at its commit ({@link #validateReads}).
  * </ol>
  *
  * <p>A failed validation throws {@link RetryTransactionException}. All methods may block.
@@ -80,6 +79,7 @@ final class TransactionCatalog {
   private final CatalogStore store;
   private final TransactionOptions options;
   private final CatalogReads reads;
+  private final TransactionChanges ownChanges;
   private final CatalogAtLock catalogAtLock = new CatalogAtLock();
   private CatalogState state = UNBOUND;
 
@@ -102,6 +102,7 @@ final class TransactionCatalog {
     this.store = services.catalogStore();
     this.options = options;
     this.reads = new CatalogReads(services);
+    this.ownChanges = new TransactionChanges(services, options, this, reads);
     this.isSingleStatement = options.singleStatement();
   }
 
@@ -138,7 +139,8 @@ final class TransactionCatalog {
    * only a retry can tell the outcome.
    */
   Optional<PreparedStatement> prepareStatement(UnboundStatement statement, boolean isLocking) {
-    if (state instanceof Locked) {
+    if (state instanceof Changed) {
+      ownChanges.followCache();
       return Optional.of(new CompiledStatement(services, statement, getSchema()));
     }
     if (isLocking
@@ -176,6 +178,7 @@ final class TransactionCatalog {
    * beginLocking} first.
    */
   void skipUnrelatedFences(KvTransaction transaction, Runnable beginLocking) {
+    ownChanges.followCache();
     StoredCatalog cached = store.getCache().getCurrent();
     Catalog newer = cached.catalog();
     if (state instanceof Pinned pinned
@@ -195,8 +198,8 @@ final class TransactionCatalog {
   }
 
   void recordAdvisoryLock(Supplier<Catalog> newestCatalog) {
-    if (state instanceof Pinned) {
-      catalogAtLock.recordGrant(newestCatalog.get());
+    if (!(state instanceof Unbound) && !isLocked()) {
+      catalogAtLock.recordGrant(ownChanges.applyTo(newestCatalog.get()));
     }
   }
 
@@ -355,13 +358,13 @@ final class TransactionCatalog {
    * Locks and validates the views of {@code statement} in the locking {@code transaction}. Step 4.
    */
   void lockViews(CompiledStatement statement, KvTransaction transaction) {
-    if (state instanceof Locked) {
+    if (isLocked()) {
       return;
     }
     ViewLocks.lockForReading(transaction, statement.getViews());
     if (!statement
         .getViewDependencies()
-        .areUnchanged(getSchema().catalog(), reads.readNewestCatalog(transaction).catalog())) {
+        .areUnchanged(getBase().catalog(), reads.readNewestCatalog(transaction).catalog())) {
       throw new RetryTransactionException("a view changed during the transaction");
     }
   }
@@ -443,7 +446,10 @@ final class TransactionCatalog {
    */
   void recordAccess(CompiledStatement statement, boolean isLocking) {
     if (registration != null) {
-      registration.recordRelations(statement.getRelationNames());
+      registration.recordRelations(
+          state instanceof Changed(SchemaTransaction changes)
+              ? changes.omitNewTables(statement.getRelationNames())
+              : statement.getRelationNames());
       if (isLocking) {
         registration.recordLocks();
       }
@@ -456,53 +462,45 @@ final class TransactionCatalog {
   /** Collects the dependencies of an execution of {@code statement}. Step 6. */
   void recordExecution(CompiledStatement statement, EvaluationContext evaluation) {
     catalogAtLock.recordExecution(statement);
-    if (state instanceof Pinned) {
-      reads.addStatement(statement, evaluation);
+    if (!(state instanceof Unbound)) {
+      reads.addStatement(
+          statement, evaluation, state instanceof Changed ? getBase() : statement.getSchema());
     }
   }
 
   /** Collects the dependencies of {@code error}, which the transaction may outlast. Step 6. */
   void recordError(MuroException error) {
-    if (state instanceof Locked) {
-      return;
-    }
     if (error instanceof BindException failure) {
-      reads.addBindError(failure);
+      reads.addBindError(
+          failure, state instanceof Changed ? getBase().catalog() : failure.getCatalog());
     } else {
       reads.addExecutionError(error);
     }
   }
 
-  /**
-   * Returns the schema changes of {@code transaction}. The first call locks the catalog. Step 7.
-   */
-  SchemaTransaction lockCatalog(KvTransaction transaction) {
-    if (state instanceof Locked(SchemaTransaction changes)) {
-      return changes;
-    }
-    // A client that has seen results of its changes cannot be replayed, so it keeps the lock.
-    ReadMode mode =
-        isSingleStatement || options.mayDeferChecks() ? ReadMode.DEFAULT : ReadMode.EXPLICIT;
-    SchemaTransaction changes = services.schemaChanger().beginChanges(transaction, mode);
-    reads.checkLockedCatalog(changes.getSchema(), () -> getSchema().catalog());
-    state = new Locked(changes);
-    return changes;
+  TransactionChanges getChanges() {
+    return ownChanges;
   }
 
-  /**
-   * Returns to the pinned catalog if that is the locked {@code version}, whose changes are undone.
-   */
-  boolean tryUnlockCatalog(long version) {
-    if (registration == null || registration.getSchema().catalog().version() != version) {
-      return false;
-    }
-    state = new Leased(registration.getSchema(), CompletableFuture.completedFuture(version));
-    return true;
+  /** Continues with the private catalog of {@code changes}, whose base may have advanced. */
+  void setChanges(SchemaTransaction changes) {
+    state = new Changed(changes);
+    Optional.ofNullable(registration).ifPresent(entry -> entry.setSchema(changes.getBase()));
   }
 
-  /** Returns the transaction's schema changes, or null if it has not locked the catalog. */
+  /** Returns the transaction's schema changes, or null if it has begun none. */
   @Nullable SchemaTransaction findChanges() {
-    return state instanceof Locked(SchemaTransaction changes) ? changes : null;
+    return state instanceof Changed(SchemaTransaction changes) ? changes : null;
+  }
+
+  /** Returns whether the transaction holds the catalog's lock. */
+  boolean isLocked() {
+    return state instanceof Changed(SchemaTransaction changes) && changes.isLocked();
+  }
+
+  /** Returns the committed catalog from which {@link #getSchema} derives. */
+  private StoredCatalog getBase() {
+    return state instanceof Changed(SchemaTransaction changes) ? changes.getBase() : getSchema();
   }
 
   /**
@@ -577,7 +575,7 @@ final class TransactionCatalog {
     return switch (state) {
       case Unbound _ -> throw new IllegalStateException("no statement has pinned a catalog");
       case Pinned pinned -> pinned.schema();
-      case Locked(SchemaTransaction changes) -> changes.getSchema();
+      case Changed(SchemaTransaction changes) -> changes.getSchema();
     };
   }
 

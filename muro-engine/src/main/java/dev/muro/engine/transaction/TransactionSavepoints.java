@@ -6,7 +6,6 @@ import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.schema.SchemaTransaction;
-import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import java.util.Optional;
@@ -26,7 +25,6 @@ final class TransactionSavepoints {
   /** Stands for all savepoints that precede the key-value transaction. */
   private @Nullable KvSavepoint initialSavepoint;
 
-  private @Nullable KvTransaction currentTransaction;
   private @Nullable Catalog lastSavedCatalog;
 
   TransactionSavepoints(TransactionCatalog catalog, ReplacedRowTracker replacedRows) {
@@ -38,7 +36,6 @@ final class TransactionSavepoints {
    * Makes the savepoints so far refer to the start of the new {@code transaction}, or to nothing.
    */
   void setTransaction(@Nullable KvTransaction transaction) {
-    currentTransaction = transaction;
     initialSavepoint =
         transaction != null && needsInitialSavepoint ? transaction.createSavepoint() : null;
   }
@@ -51,8 +48,6 @@ final class TransactionSavepoints {
     KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
 
     Runnable trackerRestorer = replacedRows.createUndoAction();
-    boolean precedesCatalogLock = catalog.findChanges() == null;
-    int readCount = transaction == null ? 0 : transaction.getReadCount();
     return new EngineSavepoint() {
       @Override
       public void undoChanges() {
@@ -60,9 +55,6 @@ final class TransactionSavepoints {
             .ifPresent(KvSavepoint::undoWrites);
         trackerRestorer.run();
         schemaRestorer.run();
-        if (precedesCatalogLock && tryDiscardCatalogRead(readCount)) {
-          releaseLocks();
-        }
       }
 
       @Override
@@ -80,33 +72,15 @@ final class TransactionSavepoints {
     };
   }
 
-  /**
-   * Ends the undone schema changes if the catalog is the only read after the first {@code
-   * readCount}. Other reads must stay valid, and may be of key spaces that another change would
-   * reuse.
-   */
-  private boolean tryDiscardCatalogRead(int readCount) {
-    SchemaTransaction changes = catalog.findChanges();
-    KvTransaction transaction = currentTransaction;
-    if (changes == null
-        || transaction == null
-        || transaction.getReadCount() != readCount + 1
-        || !catalog.tryUnlockCatalog(changes.getSchema().catalog().version())) {
-      return false;
-    }
-    changes.discardLoadedRows();
-    transaction.discardReads(readCount);
-    return true;
-  }
-
   /** Returns the action that restores the present schema and the state of {@code constraints}. */
   @SuppressWarnings("ReferenceEquality") // Only another instance takes more heap.
   Runnable createUndoAction(DeferredConstraints constraints) {
     Runnable constraintRestorer = constraints.createUndoAction();
     SchemaTransaction earlierChanges = catalog.findChanges();
-    StoredCatalog ownSchema = earlierChanges == null ? null : earlierChanges.getSchema();
-    if (ownSchema != null && ownSchema.catalog() != lastSavedCatalog) {
-      Catalog saved = ownSchema.catalog();
+    SchemaTransaction.Checkpoint checkpoint =
+        earlierChanges == null ? null : earlierChanges.createCheckpoint();
+    if (checkpoint != null && checkpoint.schema() != lastSavedCatalog) {
+      Catalog saved = checkpoint.schema();
       lastSavedCatalog = saved;
       HeapGuard.PROCESS.checkRoomFor(
           CATALOG_ENTRY_HEAP_BYTES
@@ -115,7 +89,7 @@ final class TransactionSavepoints {
     return () -> {
       constraintRestorer.run();
       Optional.ofNullable(catalog.findChanges())
-          .ifPresent(changes -> changes.restoreSchema(ownSchema));
+          .ifPresent(changes -> changes.restoreSchema(checkpoint));
     };
   }
 }

@@ -7,6 +7,7 @@ import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.ForeignKeySuspension;
 import dev.muro.catalog.IntervalRestrictions;
 import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
@@ -38,6 +39,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and changes the catalog in the system group, and keeps the node's cache current. All
@@ -49,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  * version with the old content.
  */
 public final class CatalogStore {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
 
   private static final List<ReadRequest> CATALOG_READ =
       List.of(new ReadRequest.Get(SystemKeys.CATALOG));
@@ -65,6 +69,7 @@ public final class CatalogStore {
 
   private final SingleFlight versionFetch;
   private final GroupDirectory directory;
+  private final Executor executor;
 
   private record EncodedCatalog(Bytes value, StoredCatalog catalog) {}
 
@@ -83,6 +88,7 @@ public final class CatalogStore {
       GroupDirectory directory,
       Executor executor) {
     this.directory = directory;
+    this.executor = executor;
     this.client = client.withoutSampling();
     versionFetch = new SingleFlight(client::applyDeadline);
     this.cache = cache;
@@ -159,6 +165,18 @@ public final class CatalogStore {
     while (cache.getCatalog().version() < fencedVersion) {
       versionFetch.runOrJoin(() -> fetchVersion(fencedVersion));
     }
+  }
+
+  /** Starts to commit the abandoned {@code version}, sooner than {@link AbandonedFences} would. */
+  public void startVersionCommit(long version) {
+    executor.execute(
+        () -> {
+          try {
+            awaitVersion(version);
+          } catch (MuroException e) {
+            LOG.info("the fenced version {} is committed later: {}", version, e.getMessage());
+          }
+        });
   }
 
   private void fetchVersion(long fencedVersion) {
@@ -298,15 +316,18 @@ public final class CatalogStore {
 
   /**
    * Returns the first of {@code count} consecutive key spaces that no other call returns. They are
-   * cleared unless the catalog of {@code version} uses them.
+   * cleared unless the catalog of {@code version} uses them; without one, they are not cleared.
    */
-  public int reserveKeySpaces(int count, long version) {
+  public int reserveKeySpaces(int count, @Nullable Long version) {
     try {
       return Transactions.runWithRetries(
               client,
               KvClient.ANY_SCHEMA_VERSION,
               transaction -> {
                 int firstId = advanceReservedKeySpaces(transaction, count);
+                if (version == null) {
+                  return firstId;
+                }
                 List<Span> spans =
                     IntStream.range(firstId, firstId + count)
                         .mapToObj(StorageKeys::createSpan)
@@ -329,6 +350,10 @@ public final class CatalogStore {
     Bytes stored = Futures.await(transaction.readForUpdate(request)).getFirst().getValue();
     int firstId =
         stored == null ? Catalog.FIRST_RESERVED_KEY_SPACE : new BytesReader(stored).readInt();
+    if (count > SequenceDescriptor.FIRST_KEY_SPACE - firstId) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the cluster has reserved all of its key spaces");
+    }
     transaction.put(
         SystemKeys.RESERVED_KEY_SPACES,
         new BytesWriter().writeInt(Math.addExact(firstId, count)).toBytes());

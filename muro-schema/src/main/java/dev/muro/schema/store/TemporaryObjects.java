@@ -40,7 +40,7 @@ public final class TemporaryObjects {
   private static final long MAX_TOTAL_BYTES = 16 << 20;
 
   private static final long GRANT_BYTES = 16;
-  private static final String PERMANENT = "";
+  static final String PERMANENT = "";
 
   private TemporaryObjects() {}
 
@@ -147,7 +147,7 @@ public final class TemporaryObjects {
   }
 
   /** Returns the stored name that decides the schema of {@code object}, if it has a definition. */
-  private static @Nullable String findName(SchemaObject object) {
+  static @Nullable String findName(SchemaObject object) {
     return switch (object) {
       case RoutineDescriptor routine -> routine.name();
       case UserType type -> type.name();
@@ -158,7 +158,7 @@ public final class TemporaryObjects {
     };
   }
 
-  private static String findSchema(Catalog catalog, @Nullable String storedName) {
+  static String findSchema(Catalog catalog, @Nullable String storedName) {
     // The first test spares most names a search for their schema.
     return storedName != null
             && storedName.contains(SearchPath.TEMPORARY_SCHEMA)

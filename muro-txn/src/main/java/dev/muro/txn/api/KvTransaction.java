@@ -285,4 +285,22 @@ public interface KvTransaction extends LockingReader {
    * waits for them: then it fails with 40001.
    */
   default void releaseLocks() {}
+
+  /** Returns whether a savepoint is open. */
+  default boolean hasSavepoint() {
+    return false;
+  }
+
+  /**
+   * Runs {@code reads}, and returns the action that releases their locks alone and exempts them
+   * from validation. The caller then answers for whatever depends on them.
+   */
+  default Runnable runRevocableReads(Runnable reads) {
+    throw new UnsupportedOperationException("the transaction " + this + " cannot revoke reads");
+  }
+
+  /** Returns false only if the commit would send no key of {@code spans}. Blocks. */
+  default boolean mayUseKeysIn(List<Span> spans) {
+    return true;
+  }
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,18 +85,18 @@ final class ExplicitLockSet {
     updateExpiry();
   }
 
-  /** Forgets the locks since the savepoint {@code firstNumber}. */
-  void removeSavepointLocks(long firstNumber) {
-    removeGrants(grant -> grant.savepointNumber() >= firstNumber);
+  /** Forgets the locks from the savepoint {@code firstNumber} to {@code lastNumber}. */
+  void removeSavepointLocks(long firstNumber, long lastNumber) {
+    needsFullCheck |=
+        grants.removeIf(
+            grant ->
+                grant.savepointNumber() >= firstNumber && grant.savepointNumber() <= lastNumber);
+    updateExpiry();
   }
 
   /** Forgets the locks of the reads after the first {@code retainedCount}. */
   void discardReads(int retainedCount) {
-    removeGrants(grant -> grant.endIndex() > retainedCount);
-  }
-
-  private void removeGrants(Predicate<Grant> isRemoved) {
-    while (!grants.isEmpty() && isRemoved.test(grants.getLast())) {
+    while (!grants.isEmpty() && grants.getLast().endIndex() > retainedCount) {
       grants.removeLast();
       needsFullCheck = true;
     }

@@ -16,6 +16,7 @@ import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.CommitResolver;
 import dev.muro.txn.routing.GroupCaller;
@@ -152,5 +153,16 @@ record GatewayContext(
     return route == null
         ? "unknown nodes"
         : String.join(", ", route.descriptor().voters().stream().map(node::getNodeName).toList());
+  }
+
+  /** Runs {@code action} on the node loop each millisecond until {@code result} is done. */
+  void repeatUntilDone(CompletableFuture<?> result, Runnable action) {
+    node.execute(
+        () -> {
+          if (!result.isDone()) {
+            action.run();
+            node.schedule(Timeouts.MILLISECOND, () -> repeatUntilDone(result, action));
+          }
+        });
   }
 }

@@ -149,12 +149,16 @@ final class LockOwner {
   /** Releases the locks since the savepoint {@code firstNumber}. Thread-safe. */
   void releaseSavepoint(long firstNumber) {
     hasReleasedSavepoint = true;
-    long lastNumber = savepointNumber.getAndIncrement();
+    releaseNumbers(firstNumber, savepointNumber.getAndIncrement());
+  }
+
+  /** Releases the locks from savepoint {@code firstNumber} to {@code lastNumber}. Thread-safe. */
+  void releaseNumbers(long firstNumber, long lastNumber) {
     gateway
         .node()
         .execute(
             () -> {
-              explicitLocks.removeSavepointLocks(firstNumber);
+              explicitLocks.removeSavepointLocks(firstNumber, lastNumber);
               TransactionId holder = id;
               if (holder != null) {
                 lockedGroups.forEach(

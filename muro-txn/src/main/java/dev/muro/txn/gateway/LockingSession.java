@@ -335,6 +335,23 @@ final class LockingSession {
     return readSet.getReadCount();
   }
 
+  /** Implements {@link Transaction#runRevocableReads}, on the transaction's thread. */
+  Runnable runRevocableReads(Runnable reads) {
+    int firstIndex = readSet.getReadCount();
+    long savepointNumber = owner.startSavepoint();
+    reads.run();
+    var _ = owner.startSavepoint();
+    int endIndex = readSet.getReadCount();
+    return () -> {
+      gateway.node().execute(() -> readSet.revokeReads(firstIndex, endIndex));
+      owner.releaseNumbers(savepointNumber, savepointNumber);
+    };
+  }
+
+  CompletableFuture<Boolean> hasReadIn(List<Span> spans) {
+    return enqueueRead(() -> CompletableFuture.completedFuture(readSet.overlapsAny(spans)));
+  }
+
   void discardReads(int retainedCount) {
     interruptReads();
     // A later statement can reuse the results of early reads.

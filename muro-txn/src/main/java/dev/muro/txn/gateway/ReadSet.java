@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges that a transaction has read, and their confirmation. Confined to the node loop. */
@@ -92,6 +93,9 @@ final class ReadSet {
   /** The indexes in {@link #reads} of the exclusive requests that have returned a row. */
   private final BitSet rowLockIndexes = new BitSet(0);
 
+  /** The indexes in {@link #reads} that need no validation any more. */
+  private final BitSet revokedIndexes = new BitSet(0);
+
   /** The row locks among this many reads must last until the commit. */
   private volatile int orderedReadCount;
 
@@ -106,14 +110,32 @@ final class ReadSet {
 
   /** Returns the reads that must stay valid. */
   List<ObservedRead> listReads() {
+    List<ObservedRead> retained =
+        revokedIndexes.isEmpty()
+            ? reads
+            : IntStream.range(0, reads.size())
+                .filter(index -> !revokedIndexes.get(index))
+                .mapToObj(reads::get)
+                .toList();
     return privateScope.isOpen()
-        ? reads.stream()
+        ? retained.stream()
             .filter(
                 read ->
                     !read.stamp().isSnapshotRead()
                         || !privateScope.isSnapshotKey(read.range().start()))
             .toList()
-        : reads;
+        : retained;
+  }
+
+  boolean overlapsAny(List<Span> spans) {
+    List<KeyRange> ranges = spans.stream().map(KeyRange::ofSpan).toList();
+    return listReads().stream().anyMatch(read -> ranges.stream().anyMatch(read.range()::overlaps));
+  }
+
+  /** Exempts the reads from {@code firstIndex} to {@code endIndex} from validation. */
+  void revokeReads(int firstIndex, int endIndex) {
+    revokedIndexes.set(Math.min(firstIndex, reads.size()), Math.min(endIndex, reads.size()));
+    escalatedIndexes.values().removeIf(revokedIndexes::get);
   }
 
   /** Thread-safe. */
@@ -147,6 +169,7 @@ final class ReadSet {
       ObservedRead read = reads.removeLast();
       ReadRange range = new ReadRange(read.range(), read.filter());
       rowLockIndexes.clear(reads.size());
+      revokedIndexes.clear(reads.size());
       snapshotRanges.remove(range);
       sizeBytes -= range.computeSizeBytes();
     }

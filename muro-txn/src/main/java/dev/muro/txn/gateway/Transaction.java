@@ -28,7 +28,6 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
@@ -201,19 +200,9 @@ final class Transaction implements KvTransaction {
   }
 
   private <T> CompletableFuture<T> submitRead(Supplier<CompletableFuture<T>> read) {
-    return submitOperation(this::interruptRead, read);
-  }
-
-  /** Repeats the interruption, since a read that has applied operations queues its second step. */
-  private void interruptRead(CompletableFuture<?> read) {
-    NodeServices node = gateway.node();
-    node.execute(
-        () -> {
-          if (!read.isDone()) {
-            session.interruptReads();
-            node.schedule(Timeouts.MILLISECOND, () -> interruptRead(read));
-          }
-        });
+    // The interruption repeats, since a read that has applied operations queues its second step.
+    return submitOperation(
+        result -> gateway.repeatUntilDone(result, session::interruptReads), read);
   }
 
   @Override
@@ -277,6 +266,22 @@ final class Transaction implements KvTransaction {
   @Override
   public PrivateScope getPrivateScope() {
     return session.getPrivateScope();
+  }
+
+  @Override
+  public boolean hasSavepoint() {
+    return buffer.hasSavepoint();
+  }
+
+  @Override
+  public Runnable runRevocableReads(Runnable reads) {
+    return session.runRevocableReads(reads);
+  }
+
+  @Override
+  public boolean mayUseKeysIn(List<Span> spans) {
+    return spans.stream().anyMatch(buffer::hasKeyIn)
+        || Futures.await(submitRead(() -> session.hasReadIn(spans)));
   }
 
   @Override

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,6 +268,15 @@ final class WriteBuffer {
     return operations.isEmpty()
         ? List.of()
         : operations.keySet().stream().filter(key -> !guardedKeys.contains(key)).toList();
+  }
+
+  /** Returns whether a write or a condition has a key of {@code span}. */
+  boolean hasKeyIn(Span span) {
+    return !findOverlay(new ReadRequest.Scan(span, false, Integer.MAX_VALUE, Integer.MAX_VALUE))
+            .writes()
+            .isEmpty()
+        || Stream.concat(conditions.keySet().stream(), undoneDeltas.keySet().stream())
+            .anyMatch(span::contains);
   }
 
   boolean hasSavepoint() {

@@ -1,0 +1,193 @@
+package dev.muro.engine.transaction;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.engine.EngineServices;
+import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.schema.FencedSpans;
+import dev.muro.schema.SchemaTransaction;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.schema.store.TemporaryChanges;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Begins the schema changes of one transaction, and moves them to newer catalogs. While they hold
+ * no lock, the transaction carries the version of their base and meets fences like any other. All
+ * methods may block.
+ */
+final class TransactionChanges {
+  private final EngineServices services;
+  private final TransactionOptions options;
+  private final TransactionCatalog catalog;
+  private final CatalogReads reads;
+
+  /** Gives the session's temporary schema, which the binding of a change can create. */
+  private Supplier<@Nullable String> temporarySchema = () -> null;
+
+  /** The newest version that {@link #tryAdvance} has considered. */
+  private long comparedVersion;
+
+  TransactionChanges(
+      EngineServices services,
+      TransactionOptions options,
+      TransactionCatalog catalog,
+      CatalogReads reads) {
+    this.services = services;
+    this.options = options;
+    this.catalog = catalog;
+    this.reads = reads;
+  }
+
+  void setTemporarySchema(Supplier<@Nullable String> source) {
+    temporarySchema = source;
+  }
+
+  /**
+   * Collects the dependencies of {@code statement}, which is a schema change or its query. They
+   * count once the lock is released, if it is held.
+   */
+  void recordStatement(BoundStatement statement) {
+    SchemaTransaction changes = catalog.findChanges();
+    if (changes != null) {
+      reads.addSchemaChange(statement, changes.getBase().catalog());
+    }
+  }
+
+  /** Returns the result of {@code binder} for the transaction's catalog, which has changes. */
+  BoundStatement.SchemaChange bindChange(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder) {
+    SchemaTransaction changes = Objects.requireNonNull(catalog.findChanges());
+    try {
+      return binder.apply(changes.getSchema());
+    } catch (MuroException e) {
+      reads.addRoles(changes.getBase().catalog());
+      throw e;
+    }
+  }
+
+  /** Runs {@code application} of {@code change}, and collects its outcome if it has no effect. */
+  void recordOutcome(BoundStatement.SchemaChange change, Runnable application) {
+    SchemaTransaction changes = Objects.requireNonNull(catalog.findChanges());
+    Catalog before = changes.getSchema().catalog();
+    boolean hasEffect = false;
+    try {
+      application.run();
+      hasEffect = !TemporaryChanges.haveSameContent(before, changes.getSchema().catalog());
+    } finally {
+      if (!hasEffect) {
+        reads.addIneffectiveChange(change, changes.getBase().catalog());
+      }
+    }
+  }
+
+  /** Returns the committed {@code newest} with the transaction's changes. */
+  Catalog applyTo(Catalog newest) {
+    SchemaTransaction changes = catalog.findChanges();
+    return changes == null ? newest : changes.applyChangesTo(newest);
+  }
+
+  /** Returns the changes of {@code transaction} without the lock, on the newest possible base. */
+  SchemaTransaction beginUnlocked(KvTransaction transaction, boolean isNested) {
+    boolean isOutdated = catalog.isOutdated();
+    SchemaTransaction changes = findOrCreateChanges(transaction);
+    if (!tryAdvance(changes, isNested) && isOutdated) {
+      throw TransactionCatalog.createOutdatedError();
+    }
+    catalog.setChanges(changes);
+    return changes;
+  }
+
+  /** Moves unlocked changes to the cached catalog if possible. No statement may be running. */
+  void followCache() {
+    SchemaTransaction changes = catalog.findChanges();
+    if (changes != null && !changes.isLocked() && tryAdvance(changes, false)) {
+      catalog.setChanges(changes);
+    }
+  }
+
+  /** Returns the changes of {@code transaction} under the catalog's lock, or fails with 40001. */
+  SchemaTransaction lockCatalog(KvTransaction transaction, boolean isNested) {
+    return lockCatalog(transaction, isNested ? Activity.IN_STATEMENT : Activity.BETWEEN_STATEMENTS);
+  }
+
+  /** As {@link #lockCatalog}, when no statement follows. */
+  void lockForCommit(KvTransaction transaction) {
+    var _ = lockCatalog(transaction, Activity.ENDED);
+  }
+
+  private SchemaTransaction lockCatalog(KvTransaction transaction, Activity activity) {
+    SchemaTransaction changes = findOrCreateChanges(transaction);
+    if (!changes.isLocked()) {
+      // A client that has seen results of its changes cannot be replayed, so it keeps the lock.
+      ReadMode mode =
+          catalog.isSingleStatement() || options.mayDeferChecks()
+              ? ReadMode.DEFAULT
+              : ReadMode.EXPLICIT;
+      if (!changes.tryLockCatalog(
+          mode,
+          locked ->
+              canContinueIn(changes, locked.catalog(), activity) && reads.areUnchangedIn(locked))) {
+        services.catalogStore().refreshCache();
+        throw new RetryTransactionException("the schema changed during the transaction");
+      }
+      reads.tryAdvanceTo(changes.getBase().catalog());
+      catalog.setChanges(changes);
+    }
+    return changes;
+  }
+
+  private SchemaTransaction findOrCreateChanges(KvTransaction transaction) {
+    SchemaTransaction changes = catalog.findChanges();
+    return changes != null
+        ? changes
+        : services.schemaChanger().beginChanges(transaction, catalog.getSchema());
+  }
+
+  private boolean tryAdvance(SchemaTransaction changes, boolean isNested) {
+    StoredCatalog cached = services.catalogStore().getCache().getCurrent();
+    Catalog newer = cached.catalog();
+    if (newer.version() <= Math.max(comparedVersion, changes.getBase().catalog().version())) {
+      return false;
+    }
+    comparedVersion = newer.version();
+    return canContinueIn(
+            changes, newer, isNested ? Activity.IN_STATEMENT : Activity.BETWEEN_STATEMENTS)
+        && reads.tryAdvanceTo(newer)
+        && changes.tryRebase(cached);
+  }
+
+  /** Returns whether no fence up to {@code newer} would reject what the transaction has begun. */
+  private boolean canContinueIn(SchemaTransaction changes, Catalog newer, Activity activity) {
+    Catalog base = changes.getBase().catalog();
+    if (base.version() == newer.version()
+        || !reads.reliesOnFences()
+        || reads.canSkipFences(base, newer)) {
+      return true;
+    }
+    if (!reads.areNamesUnchanged(base, newer)) {
+      return false;
+    }
+    List<Span> fencedSpans = FencedSpans.listForSession(base, newer, temporarySchema.get());
+    // A plan that is still running can use further keys.
+    boolean hasAllKeys =
+        activity == Activity.ENDED
+            || (activity == Activity.BETWEEN_STATEMENTS && reads.areCursorsUnaffected(base, newer));
+    return fencedSpans.isEmpty()
+        || (hasAllKeys && !changes.getTransaction().mayUseKeysIn(fencedSpans));
+  }
+
+  private enum Activity {
+    IN_STATEMENT,
+    BETWEEN_STATEMENTS,
+    ENDED
+  }
+}

@@ -1,0 +1,188 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.differential.SqlClient;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Temporary and undone schema changes do not hold the catalog's lock, and stay serializable. */
+@Timeout(120)
+class UnlockedChangeTest extends ClusterTestBase {
+  private static final String CREATE_REPORT =
+      "CREATE TEMP TABLE report (id serial PRIMARY KEY, name text UNIQUE);"
+          + "INSERT INTO report (name) VALUES ('a');";
+
+  /** Has an open transaction while {@link #connection} changes the schema. */
+  @AutoClose private SqlClient client;
+
+  @BeforeAll
+  static void createRole() throws SQLException {
+    cluster.executeWhenAvailable(0, "CREATE ROLE guest");
+  }
+
+  @BeforeEach
+  void createObjects() throws SQLException {
+    client = cluster.connectClient(1);
+    executeSql(
+        "SET lock_timeout = '10s'",
+        """
+        DROP TABLE IF EXISTS accounts, uses, loans, cards CASCADE;
+        CREATE TABLE accounts (id int PRIMARY KEY, balance int); INSERT INTO accounts VALUES (1, 5);
+        CREATE TABLE uses (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY);
+        GRANT SELECT ON accounts TO guest; GRANT INSERT ON uses TO guest;
+        CREATE OR REPLACE VIEW rates AS SELECT 5 AS rate;
+        CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 5; END'
+        """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        CREATE_REPORT,
+        "DROP TABLE IF EXISTS report; CREATE TEMP TABLE report AS SELECT 'a' AS name FROM accounts",
+        "DO $$ BEGIN " + CREATE_REPORT + " END $$",
+        CREATE_REPORT
+            + "CREATE INDEX ON report (id, name); ALTER TABLE report ADD code int DEFAULT 1;"
+            + "ALTER TABLE report ALTER code TYPE text; COMMENT ON TABLE report IS 'x';"
+            + "CREATE TEMP TABLE lines (id int NOT NULL REFERENCES report); TRUNCATE lines;"
+            + "CREATE TYPE pg_temp.grade AS ENUM ('a'); CREATE TEMP VIEW names AS TABLE report;"
+            + "CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1",
+        CREATE_REPORT
+            + "SAVEPOINT s; CREATE TEMP TABLE undone (id int); ROLLBACK TO s;"
+            + "CREATE TEMP TABLE dropped (id int) ON COMMIT DROP; INSERT INTO dropped VALUES (1)"
+      })
+  void temporaryChangesBlockNoMigration(String changes) throws SQLException {
+    executeSql(CREATE_REPORT + "CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1");
+    runRequest("SET ROLE guest; BEGIN; INSERT INTO uses VALUES (1);" + changes);
+
+    executeSql(
+        "CREATE TABLE loans AS SELECT 7 AS id",
+        "ALTER TABLE cards ADD holder text",
+        "TRUNCATE cards",
+        "DROP VIEW rates",
+        "DROP TABLE report; DROP FUNCTION pg_temp.get_one",
+        "REVOKE SELECT ON accounts FROM guest");
+
+    assertThat(client.runRequest("SAVEPOINT r; TABLE accounts")).contains("error 42501");
+    runRequest("ROLLBACK TO r; COMMIT");
+    assertThat(runRequest("SELECT name FROM report")).contains("a");
+    assertThat(executeSql("TABLE loans")).containsExactly("7");
+    assertThat(executeSql("TABLE uses")).containsExactly("1");
+    assertThat(executeSql("SELECT holder FROM cards")).isEmpty();
+    assertThat(client.runRequest("TABLE accounts")).contains("error 42501");
+  }
+
+  @Test
+  void failedOrEmptyChangeOfARoleWithoutGrantsBlocksNoMigration() throws SQLException {
+    runRequest(
+        "SET ROLE guest; BEGIN; DROP INDEX IF EXISTS absent;" + CREATE_REPORT + "SAVEPOINT s");
+    assertThat(client.runRequest("ALTER TABLE report ADD name text")).contains("error 42701");
+
+    executeSql("CREATE TABLE loans (id int)");
+
+    runRequest("ROLLBACK TO s; COMMIT");
+  }
+
+  @Test
+  void concurrentTemporaryTablesKeepTheirOwnRows() throws SQLException {
+    runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM pg_class WHERE oid = 'report'::regclass");
+    runRequest("SAVEPOINT s; DROP TABLE report");
+    executeSql("BEGIN;" + CREATE_REPORT + "UPDATE report SET name = 'b'; COMMIT");
+
+    runRequest("SELECT 1; ROLLBACK TO s; CREATE TABLE loans AS SELECT name FROM report; COMMIT");
+
+    assertThat(executeSql("TABLE loans")).containsExactly("a");
+    assertThat(executeSql("SELECT name FROM report")).containsExactly("b");
+    assertThat(runRequest("SELECT name || '!' FROM report")).contains("a!");
+  }
+
+  /** A routine's dynamic statement has no dependencies, so only the catalogs show the conflict. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT 1 | CREATE TEMP VIEW names AS TABLE cards | DROP TABLE cards
+          SELECT 1 | CREATE TEMP VIEW names AS TABLE cards | ALTER TABLE cards RENAME TO loans
+          SELECT 1 | CREATE TEMP TABLE t (id oid DEFAULT 'cards'::regclass) | DROP TABLE cards
+          SELECT 1 | CREATE TEMP TABLE t (id int DEFAULT get_rate()) | DROP FUNCTION get_rate
+          CREATE SEQUENCE s | CREATE TEMP TABLE t (id int DEFAULT nextval('s')) | DROP SEQUENCE s
+          CREATE TYPE e AS ENUM ('a') | CREATE TEMP TABLE t (id e[]) | DROP TYPE e
+          CREATE DOMAIN d AS int | CREATE TEMP TABLE t (id d) | DROP DOMAIN d
+          CREATE ROLE r | CREATE TEMP TABLE t (id int); GRANT ALL ON t TO r | DROP ROLE r
+          SELECT 1 | CREATE TEMP TABLE t (id int); INSERT INTO cards VALUES (1) | TRUNCATE cards
+          """)
+  void removalOfWhatAnOpenChangeUsesFailsItsCommit(String setup, String change, String removal)
+      throws SQLException {
+    executeSql(setup);
+    runRequest("SET test.change = $$" + change + "$$");
+    runRequest("BEGIN; DO $$ BEGIN EXECUTE current_setting('test.change'); END $$");
+
+    executeSql("BEGIN", removal, "COMMIT");
+
+    assertThat(client.runRequest("COMMIT")).contains("error 40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SAVEPOINT s; CREATE TABLE undone AS TABLE accounts; TABLE undone; ROLLBACK TO s",
+        CREATE_REPORT + "SAVEPOINT s; CREATE INDEX ON accounts (balance); ROLLBACK TO s",
+        "DO $$ BEGIN CREATE TABLE undone (id int PRIMARY KEY); PERFORM FROM undone; RAISE 'no';"
+            + " EXCEPTION WHEN raise_exception THEN NULL; END $$",
+        "DO $$ BEGIN CREATE TABLE uses (); EXCEPTION WHEN duplicate_table THEN NULL; END $$"
+      })
+  void undoneChangeBlocksNoOther(String change) throws SQLException {
+    runRequest("BEGIN; SELECT FROM accounts FOR UPDATE;" + change);
+
+    executeSql("CREATE TABLE loans AS SELECT 7 AS id", "TRUNCATE cards");
+
+    assertSqlState("55P03", "SELECT FROM accounts FOR UPDATE NOWAIT");
+    runRequest("INSERT INTO uses VALUES (1); ALTER TABLE loans ADD rate int DEFAULT 2; COMMIT");
+    assertThat(executeSql("SELECT id + rate FROM loans")).containsExactly("9");
+    assertSqlState("42P01", "TABLE undone");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ALTER TABLE accounts ADD balance int | ALTER TABLE accounts DROP balance
+          CREATE TABLE cards (id int) | DROP TABLE cards
+          CREATE TABLE IF NOT EXISTS cards (id int) | DROP TABLE cards
+          DROP TABLE IF EXISTS loans | CREATE TABLE loans ()
+          DROP TABLE loans | CREATE TABLE loans ()
+          DROP ROLE visitor | CREATE ROLE visitor
+          CREATE TABLE t (); SELECT count(*) FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
+          CREATE TEMP TABLE t (); SELECT FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
+          CREATE TABLE t (); TABLE rates | CREATE OR REPLACE VIEW rates AS SELECT 6 AS rate
+          CREATE TABLE t (); SELECT get_rate() | DROP FUNCTION get_rate
+          CREATE TABLE t (); TABLE loans | CREATE TABLE loans ()
+          """)
+  void definitionsThatAnUndoneChangeHasShownAreValidated(String probe, String change)
+      throws SQLException {
+    client.runRequest("BEGIN; INSERT INTO uses VALUES (1); SAVEPOINT s;" + probe);
+    runRequest("ROLLBACK TO s");
+
+    executeSql("BEGIN", change, "COMMIT");
+
+    assertThat(client.runRequest("COMMIT")).contains("error 40001");
+  }
+
+  private String runRequest(String sql) {
+    String response = client.runRequest(sql);
+    assertThat(response).as(sql).doesNotContain("error ");
+    return response;
+  }
+}
