@@ -5,3 +5,4 @@
 - **Cause:** Chunks keep sort keys and field values. The batch compared only the field names of its stored types with the current ones.
 - **Fix:** Enum values are looked up by label, and a missing one gives 22P02. A row type counts as outdated if any nested kind, modifier, enum or domain differs.
 - **Test:** `BatchSqlTest.storesNoValueOfAnEarlierTypeDefinition`.
+- **A second form,** from the same tester: `ALTER COLUMN TYPE` during a batch of whole rows stored 1.75 in a `bigint` column. 0c2ac4b6 did not.

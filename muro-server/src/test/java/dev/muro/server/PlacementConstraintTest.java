@@ -197,6 +197,11 @@ class PlacementConstraintTest extends ClusterTestBase {
         "42P01",
         formatBatchCall(
             "UPDATE customers SET region = nextval(quote_ident(name)) WHERE id = ANY ($1)"));
+    executeSql(
+        "CREATE FUNCTION read_name() RETURNS text LANGUAGE plpgsql AS $$ DECLARE result text;"
+            + " BEGIN EXECUTE 'SELECT name FROM custo' || 'mers WHERE id = 2' INTO result; RETURN result; END $$");
+    assertSqlState(
+        "22P02", "CALL muro.run_batch('dynamic', 'SELECT 1', 'SELECT read_name()::int')");
     assertThatThrownBy(() -> executeSql(formatBatchCall("UPDATE customers SET missing = 1")))
         .hasMessageContaining("missing");
     executeSql(formatBatchCall("SELECT 1"));

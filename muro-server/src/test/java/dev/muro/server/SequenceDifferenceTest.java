@@ -66,6 +66,22 @@ class SequenceDifferenceTest extends ClusterTestBase {
     assertThat(values).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void undoneSetvalKeepsAnotherSessionsValue(int cacheSize) throws SQLException {
+    String name = "tickets_" + cacheSize;
+    String take = "SELECT nextval('" + name + "')";
+    executeSql("CREATE SEQUENCE " + name + " CACHE " + cacheSize);
+    executeSql("BEGIN", "ALTER SEQUENCE " + name + " MAXVALUE 1000000");
+    try (Connection other = cluster.connect(1)) {
+      assertThat(TestCluster.executeSql(other, "SELECT setval('" + name + "', 1000)", take))
+          .containsExactly("1001");
+      executeSql("SELECT setval('" + name + "', 1)", "ROLLBACK");
+      assertThat(Long.parseLong(TestCluster.executeSql(other, take).getFirst()))
+          .isGreaterThan(1001);
+    }
+  }
+
   @Test
   void openTransactionUsesTheRestartedCounter() throws SQLException {
     executeSql(

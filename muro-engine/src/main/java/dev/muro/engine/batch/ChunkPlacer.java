@@ -11,8 +11,10 @@ import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.jobs.JobFence;
 import dev.muro.schema.store.DroppedSpanCollector;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Keeps the chunks of a batch at the sites that all tables of its query allow. Methods block. */
@@ -32,10 +34,15 @@ record ChunkPlacer(EngineServices services) {
   /** Returns the constraints with allowed sites of the tables that {@code statement} may use. */
   static Stream<TablePlacement> streamConstraints(CompiledStatement statement) {
     Catalog catalog = statement.getSchema().catalog();
-    return statement
-        .getDependencies()
-        .streamRelationNames()
-        .flatMap(name -> catalog.findTable(name).stream())
+    // A routine with EXECUTE names no table, and has the spans of all.
+    Set<Span> routineSpans = Set.copyOf(statement.getBound().effects().readSpans());
+    return Stream.concat(
+            statement
+                .getDependencies()
+                .streamRelationNames()
+                .flatMap(name -> catalog.findTable(name).stream()),
+            catalog.tables().values().stream()
+                .filter(table -> !Collections.disjoint(routineSpans, table.listSpans())))
         .flatMap(table -> TablePlacement.findEffective(catalog, table).stream())
         .filter(placement -> !placement.allowedSites().isEmpty());
   }

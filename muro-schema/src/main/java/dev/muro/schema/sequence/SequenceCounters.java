@@ -164,7 +164,7 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
             position.isCalled(),
             counter.epoch() + 1,
             counter.holders(),
-            omitFallback(counter.fallbacks(), position.definition()).toList(),
+            updateFallback(counter, position),
             null);
     writer.accept(changed);
     return changed;
@@ -373,13 +373,11 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   }
 
   private static List<Fallback> replaceFallback(List<Fallback> fallbacks, Fallback replacement) {
-    return Stream.concat(omitFallback(fallbacks, replacement.definition()), Stream.of(replacement))
+    return Stream.concat(
+            fallbacks.stream()
+                .filter(entry -> !entry.definition().hasSameValuesAs(replacement.definition())),
+            Stream.of(replacement))
         .toList();
-  }
-
-  private static Stream<Fallback> omitFallback(
-      List<Fallback> fallbacks, SequenceDescriptor sequence) {
-    return fallbacks.stream().filter(entry -> !entry.definition().hasSameValuesAs(sequence));
   }
 
   /** Returns the counter at its exact position, which only the end of its lease reveals. */
