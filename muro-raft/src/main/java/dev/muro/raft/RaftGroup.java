@@ -64,6 +64,9 @@ public interface RaftGroup {
   /** Returns the duration of this leader's last lease, which slow links extend; or 0. */
   long getLeaseDurationNanos();
 
+  /** Returns the monotonic time at which that lease began; or 0. */
+  long getLeaseStartNanos();
+
   /**
    * Ensures that no later term has a leader before the monotonic time {@code untilNanos}, even if
    * this replica steps down or transfers leadership. It replaces the previous reservation.

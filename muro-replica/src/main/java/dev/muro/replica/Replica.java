@@ -48,6 +48,9 @@ public interface Replica {
   /** See {@link dev.muro.raft.RaftGroup#getLeaseDurationNanos}. */
   long getLeaseDurationNanos();
 
+  /** See {@link dev.muro.raft.RaftGroup#getLeaseStartNanos}. */
+  long getLeaseStartNanos();
+
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 

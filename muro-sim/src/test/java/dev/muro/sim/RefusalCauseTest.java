@@ -119,18 +119,17 @@ class RefusalCauseTest {
     assertThat(duration).as("time until the refusal").isLessThan(Duration.ofSeconds(5));
   }
 
-  @Test
-  @ExpectedFailure(
-      bug = "refusal-after-long-lock-wait",
-      message = "time until the refusal.*actual:\\s+(4\\.[7-9]|5\\.[0-3])\\d*S")
-  void lockWaiterAtItsCutOffLeaderIsRefusedWithTimeToDeliverTheError() {
+  @ParameterizedTest
+  @ValueSource(ints = {2100, 2600, 2700, 2800, 2900, 2990})
+  void lockWaiterAtItsCutOffLeaderIsRefusedWithTimeToDeliverTheError(int cutMillis) {
     cluster.setDetectionDelay(Duration.ofSeconds(2));
     beginLockHolder();
     KvClient leaderClient = cluster.getClient(HOME_LEADER);
     leaderClient.startStatement(() -> false);
     var waiter = lockAccount(leaderClient.begin(1, null), HOME_ACCOUNT);
     cluster.schedule(
-        Duration.ofMillis(2900).toNanos(), () -> cluster.getNetwork().partition(listSiteNodes(0)));
+        Duration.ofMillis(cutMillis).toNanos(),
+        () -> cluster.getNetwork().partition(listSiteNodes(0)));
 
     Duration duration = cluster.measureDuration(waiter);
 

@@ -506,6 +506,12 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+  public long getLeaseStartNanos() {
+    Leader leader = replica.getLeaderRole();
+    return leader == null ? 0 : leader.getLeaseStartNanos();
+  }
+
+  @Override
   public long getLeaseDurationNanos() {
     Leader leader = replica.getLeaderRole();
     return leader == null ? 0 : leader.getLeaseDurationNanos();

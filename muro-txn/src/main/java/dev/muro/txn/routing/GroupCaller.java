@@ -6,7 +6,6 @@ import dev.muro.raft.RaftGroup;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.StatementAge;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
@@ -371,16 +370,14 @@ public final class GroupCaller {
         case null -> handleLostAttempt(peer);
         case Response.NotLeader rejection -> {
           if (lastWait != null && !lastWait.stuck()) {
-            // The former leader held the request until now.
-            heldNanos = node.getMonotonicNanos();
-            recordOrdinaryWait();
+            recordHoldOfFormerLeader(peer);
           }
           node.getDirectory().mergeRoutes(rejection.routes());
           retryAfterFailure();
         }
         case Response.WrongGroup rejection -> {
           node.getDirectory().mergeRoutes(rejection.routes());
-          if (isRoutedHere()) {
+          if (KeyOwnership.isRoutedTo(node.getLayout(), request)) {
             node.getDirectory().refreshFrom(peer);
             retryAfterFailure();
           } else {
@@ -430,6 +427,15 @@ public final class GroupCaller {
               deadlineNanos,
               progressNanos
                   + RetryPolicy.computeWaitGraceNanos(options.unavailableNanos(), spentNanos));
+    }
+
+    private void recordHoldOfFormerLeader(NodeId peer) {
+      recordOrdinaryWait();
+      if (peer.equals(node.getSelf())) {
+        progressNanos =
+            node.getLocalLeases().findStallStartNanos(request.group(), sentNanos, progressNanos);
+      }
+      heldNanos = progressNanos;
     }
 
     /** A leader that is lost during an ordinary wait gets as much time as at the call's start. */
@@ -511,7 +517,7 @@ public final class GroupCaller {
       hasSkippedAttempt = false;
       if (isCancelled() || !shouldRetry()) {
         callback.accept(new Response.Unavailable(findBlockingGroup()));
-      } else if (!isRoutedHere()) {
+      } else if (!KeyOwnership.isRoutedTo(node.getLayout(), request)) {
         callback.accept(new Response.WrongGroup(List.of()));
       } else if (maySkip && !outages.tryAcquireRetry(request.group(), node.getMonotonicNanos())) {
         hasSkippedAttempt = true;
@@ -581,19 +587,6 @@ public final class GroupCaller {
     private boolean hasLeaderChanged() {
       GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
       return route != null && !route.leader().equals(knownLeader);
-    }
-
-    private boolean isRoutedHere() {
-      GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
-      if (route == null) {
-        return true;
-      }
-      // A merged group's successor answers only its requests without keys, such as those about
-      // outcomes. The keys of a staged commit are not in its request.
-      List<KeyRange> ranges = request.listRanges();
-      return route.getGroupId().equals(request.group())
-          ? KeyOwnership.ownsAll(route.descriptor(), ranges)
-          : ranges.isEmpty() && !(request instanceof Request.Commit);
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,6 +38,20 @@ public final class KeyOwnership {
       }
     }
     return true;
+  }
+
+  /** Returns false if {@code layout} shows that {@code request} belongs to another group. */
+  static boolean isRoutedTo(Layout layout, Request.ToGroup request) {
+    GroupRoute route = layout.findGroupOrSuccessor(request.group());
+    if (route == null) {
+      return true;
+    }
+    // A merged group's successor answers only its requests without keys, such as those about
+    // outcomes. The keys of a staged commit are not in its request.
+    List<KeyRange> ranges = request.listRanges();
+    return route.getGroupId().equals(request.group())
+        ? ownsAll(route.descriptor(), ranges)
+        : ranges.isEmpty() && !(request instanceof Request.Commit);
   }
 
   /**

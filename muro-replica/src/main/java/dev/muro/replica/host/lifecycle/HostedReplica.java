@@ -477,6 +477,11 @@ public final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
+  public long getLeaseStartNanos() {
+    return getRaftGroup().getLeaseStartNanos();
+  }
+
+  @Override
   public long getLeaseDurationNanos() {
     return getRaftGroup().getLeaseDurationNanos();
   }

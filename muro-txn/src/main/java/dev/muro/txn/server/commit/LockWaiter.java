@@ -154,6 +154,13 @@ final class LockWaiter {
     if (!(reply instanceof Response.LockTimeout)) {
       prepares.getExplicitLocks().reportLongWait(holder);
     }
+    if (gate.hasLease() && holder.getContender().id().gateway().equals(node.getSelf())) {
+      node.getLocalLeases()
+          .recordLease(
+              group.getGroupId(),
+              group.replica().getLeaseStartNanos(),
+              group.replica().getLeaseDurationNanos());
+    }
     call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
   }
 
