@@ -21,14 +21,14 @@ public record IndexDefinition(
   }
 
   /** Returns this definition as protocol version 8 can store it. */
-  public IndexDefinition removeSpellings() {
+  public IndexDefinition toVersion8() {
     return new IndexDefinition(
         name,
         tableName,
         columns,
         unique,
         predicate,
-        options == null ? null : options.withSpellings(List.of()));
+        options == null ? null : options.withSpellings(List.of()).withCurrentMatches(false));
   }
 
   /**

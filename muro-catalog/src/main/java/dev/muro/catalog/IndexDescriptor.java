@@ -142,12 +142,56 @@ public record IndexDescriptor(
   public boolean hasAllRowsOf(List<Expression> conjuncts) {
     // The previous release accepted the text of a row with a time, and computed it in UTC.
     return isValid
+        && !hasOutdatedMatches()
         && !containsNode(
             node ->
                 node instanceof Expression.Cast cast
                     && cast.operand().type().rowType() != null
                     && Expressions.getVolatility(cast) != Volatility.IMMUTABLE)
         && (predicate == null || Implications.isImplied(predicate, conjuncts));
+  }
+
+  /**
+   * Returns whether protocol version 8 may have computed entries with a back reference, for which
+   * it has other results. Since its nodes read the index, it is still written, but no query uses
+   * it.
+   */
+  public boolean hasOutdatedMatches() {
+    return !isPlain()
+        && (options == null || !options.hasCurrentMatches())
+        && containsNode(InvalidIndexes::mayMatchBackReference);
+  }
+
+  /** Returns this index without {@link #hasOutdatedMatches}, for a rebuild. */
+  IndexDescriptor withCurrentMatches() {
+    if (!hasOutdatedMatches()) {
+      return this;
+    }
+    IndexOptions declared =
+        options != null
+            ? options
+            : new IndexOptions(
+                "btree",
+                descending.subList(0, columns.size() - undeclaredColumnCount).stream()
+                    .map(isDescending -> isDescending ? " DESC" : "")
+                    .toList(),
+                List.of(),
+                List.of(),
+                false);
+    return new IndexDescriptor(
+        keySpaceId,
+        name,
+        kind,
+        columns,
+        descending,
+        requiredEqualityColumns,
+        unique,
+        constraint,
+        expressions,
+        predicate,
+        undeclaredColumnCount,
+        isValid,
+        declared.withCurrentMatches(true));
   }
 
   /** Returns all keys of this index. */

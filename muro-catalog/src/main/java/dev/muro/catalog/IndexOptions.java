@@ -10,12 +10,15 @@ import java.util.List;
  * @param keyClauses what follows each declared key, as {@code pg_get_indexdef} prints it
  * @param includedColumns those of INCLUDE, which are read from the row
  * @param spellings empty before protocol version 9
+ * @param hasCurrentMatches whether only that version has evaluated the back references of its
+ *     regular expressions
  */
 public record IndexOptions(
     String method,
     List<String> keyClauses,
     List<Integer> includedColumns,
-    @AddedField List<Spelling> spellings) {
+    @AddedField List<Spelling> spellings,
+    @AddedField boolean hasCurrentMatches) {
   /**
    * Returns whether a row has one entry for each of its {@link IndexTerms}, which are the only key.
    */
@@ -34,10 +37,15 @@ public record IndexOptions(
             method,
             newKeys.stream().map(key -> keyClauses.get(oldKeys.indexOf(key))).toList(),
             includedColumns,
-            spellings);
+            spellings,
+            hasCurrentMatches);
   }
 
   IndexOptions withSpellings(List<Spelling> newSpellings) {
-    return new IndexOptions(method, keyClauses, includedColumns, newSpellings);
+    return new IndexOptions(method, keyClauses, includedColumns, newSpellings, hasCurrentMatches);
+  }
+
+  IndexOptions withCurrentMatches(boolean areCurrent) {
+    return new IndexOptions(method, keyClauses, includedColumns, spellings, areCurrent);
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.catalog;
 
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionPrinter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +20,10 @@ public final class InvalidIndexes {
       Pattern.compile(
           "(~\\*?|\\$?regexp_\\w+|similar_to_escape|initcap)\\(.*|substring\\(text,text\\)"
               + "|(\\^|pow|power|exp|ln|log|log10|cbrt|a?sin|a?cos|a?tan|atan2)\\(float8.*");
+
+  private static final Pattern REGEX_SIGNATURE =
+      Pattern.compile("(~\\*?|\\$?regexp_\\w+)\\(.*|substring\\(text,text(,text)?\\)");
+  private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\[1-9]");
 
   private InvalidIndexes() {}
 
@@ -52,10 +57,30 @@ public final class InvalidIndexes {
 
   private static boolean isChangedCall(Expression node) {
     return node instanceof Expression.Call call
-        && (CHANGED_SIGNATURE.matcher(call.signature()).matches()
-            || (call.getName().equals("$any")
-                && call.arguments().get(1) instanceof Expression.Constant operator
-                && String.valueOf(operator.getValue()).matches("!?~\\*?")));
+        && (CHANGED_SIGNATURE.matcher(call.signature()).matches() || isQuantifiedMatch(call));
+  }
+
+  private static boolean isQuantifiedMatch(Expression.Call call) {
+    return call.getName().equals("$any")
+        && call.arguments().get(1) instanceof Expression.Constant operator
+        && String.valueOf(operator.getValue()).matches("!?~\\*?");
+  }
+
+  /** Returns whether {@code node} applies a regular expression that may have a back reference. */
+  public static boolean mayMatchBackReference(Expression node) {
+    if (!(node instanceof Expression.Call call)
+        || !(isQuantifiedMatch(call) || REGEX_SIGNATURE.matcher(call.signature()).matches())) {
+      return false;
+    }
+    if (!(call.arguments().get(isQuantifiedMatch(call) ? 2 : 1)
+        instanceof Expression.Constant pattern)) {
+      return true;
+    }
+    String text = ExpressionPrinter.printLiteral(pattern.getValue());
+    // The pattern of SIMILAR has an escape character of its own.
+    return call.signature().equals("substring(text,text,text)")
+        ? text.chars().anyMatch(Character::isDigit)
+        : BACK_REFERENCE.matcher(text).find();
   }
 
   private static Catalog setValidity(Catalog catalog, Predicate<IndexDescriptor> validity) {
@@ -79,10 +104,22 @@ public final class InvalidIndexes {
   /** Gives {@code indexes} of {@code table} new key spaces, which a rewrite must fill. */
   public static Catalog replaceIndexes(
       Catalog catalog, TableDescriptor table, List<IndexDescriptor> indexes) {
+    return replaceIndexes(catalog, table, indexes, false);
+  }
+
+  /** As above. {@code isVersion9Active} tells that no earlier release will compute an entry. */
+  public static Catalog replaceIndexes(
+      Catalog catalog,
+      TableDescriptor table,
+      List<IndexDescriptor> indexes,
+      boolean isVersion9Active) {
     List<IndexDescriptor> result = new ArrayList<>();
     int keySpaceId = catalog.nextKeySpaceId();
     for (IndexDescriptor index : table.indexes()) {
-      result.add(indexes.contains(index) ? index.withKeySpace(keySpaceId++) : index);
+      result.add(
+          indexes.contains(index)
+              ? (isVersion9Active ? index.withCurrentMatches() : index).withKeySpace(keySpaceId++)
+              : index);
     }
     return catalog.putTable(table.withIndexes(result));
   }

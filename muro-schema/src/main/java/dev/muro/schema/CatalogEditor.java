@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Computes the catalog that a schema statement leads to. It touches no data.
  *
  * @param numbersForeignKeys whether all nodes can read the creation number and the declared order
- *     of a foreign key, and keep the OIDs of all objects and the spellings of indexes
+ *     of a foreign key, and keep the OIDs of all objects and the newer options of indexes
  * @param oidSalt differs between statements
  */
 record CatalogEditor(
@@ -78,7 +78,7 @@ record CatalogEditor(
         catalog.getIdleTable(definition.tableName());
         yield ifNotExists && reportIfExisting(definition.name())
             ? catalog
-            : catalog.createIndex(numbersForeignKeys ? definition : definition.removeSpellings());
+            : catalog.createIndex(numbersForeignKeys ? definition : definition.toVersion8());
       }
       case BoundStatement.AlterTable alter -> {
         alter.notices().forEach(notices);

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -119,8 +120,37 @@ class UnfinalizedUpgradeTest {
           .asString()
           .contains("COALESCE");
 
+      executeSql(
+          connection,
+          "CREATE TABLE codes (id int PRIMARY KEY, code text)",
+          "INSERT INTO codes SELECT i, 'n' || i FROM generate_series(1, 2000) i",
+          "CREATE UNIQUE INDEX squeezed ON codes (regexp_replace(code, '(n)\\1', '-') DESC)",
+          "CREATE INDEX replaced ON codes (regexp_replace(code, '(n)', '\\1-'))",
+          "ANALYZE codes");
+      String lookup =
+          "EXPLAIN SELECT id FROM codes WHERE regexp_replace(code, '(n)\\1', '-') = 'n7'";
+      assertThat(executeSql(connection, lookup))
+          .as("the previous release has other results for a back reference")
+          .noneMatch(line -> line.contains("squeezed"));
+      assertThat(
+              executeSql(
+                  connection,
+                  "EXPLAIN SELECT id FROM codes WHERE regexp_replace(code, '(n)', '\\1-') = 'n-7'"))
+          .anyMatch(line -> line.contains("replaced"));
+
       MembershipProtocol.finalizeUpgrade(cluster.openSession());
       assertThat(executeSql(connection, definition, "SELECT 5::amount")).containsExactly("5");
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(3).toNanos();
+      while (executeSql(connection, lookup).stream().noneMatch(line -> line.contains("squeezed"))) {
+        assertThat(System.nanoTime()).as("end of the rebuild").isLessThan(deadlineNanos);
+        Thread.sleep(100);
+      }
+      assertThat(
+              executeSql(
+                  connection, "SELECT indexdef FROM pg_indexes WHERE indexname = 'squeezed'"))
+          .singleElement()
+          .asString()
+          .endsWith(" DESC)");
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.ClusterTopology;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -23,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts the rewrites that rebuild the indexes which are not {@link IndexDescriptor#isValid valid}
- * after an upgrade or a recovery. If a table's rows make one fail, its indexes are tried one by
- * one.
+ * after an upgrade or a recovery, or that have {@link IndexDescriptor#hasOutdatedMatches outdated
+ * matches}. If a table's rows make one fail, its indexes are tried one by one.
  */
 public final class IndexRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRebuilder.class);
@@ -32,11 +33,13 @@ public final class IndexRebuilder {
 
   private final CatalogCache cache;
   private final RewriteService rewrites;
+  private final ClusterTopology topology;
 
   /** The reasons of the failed rebuilds. The catalog keeps only its latest jobs. */
   private final Set<String> failedReasons = new HashSet<>();
 
-  public IndexRebuilder(CatalogCache cache, RewriteService rewrites) {
+  public IndexRebuilder(CatalogCache cache, RewriteService rewrites, ClusterTopology topology) {
+    this.topology = topology;
     this.cache = cache;
     this.rewrites = rewrites;
   }
@@ -72,7 +75,8 @@ public final class IndexRebuilder {
             TableDescriptor table = catalog.tables().get(tableId);
             return RewriteTarget.of(
                 (table != null && chooseIndexes(table).equals(Optional.of(indexes)))
-                    ? InvalidIndexes.replaceIndexes(catalog, table, indexes)
+                    ? InvalidIndexes.replaceIndexes(
+                        catalog, table, indexes, topology.isVersionActive(9))
                     : catalog);
           },
           () -> null,
@@ -86,7 +90,12 @@ public final class IndexRebuilder {
   }
 
   private Optional<List<IndexDescriptor>> chooseIndexes(TableDescriptor table) {
-    List<IndexDescriptor> invalid = InvalidIndexes.listIndexes(table);
+    List<IndexDescriptor> invalid =
+        table.indexes().stream()
+            .filter(
+                index ->
+                    !index.isValid() || (index.hasOutdatedMatches() && topology.isVersionActive(9)))
+            .toList();
     return (invalid.isEmpty() || table.isBeingRewritten())
         ? Optional.empty()
         : Stream.concat(Stream.of(invalid), invalid.stream().map(List::of))

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the keys and the predicate of {@code create}, and collects their {@code spellings}. */
@@ -64,7 +65,14 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
             : bindOverRow(
                 create.predicate(), value -> context.getBuilder().coerceToBoolean(value, "WHERE"));
     String tableName = new TargetResolver(context.getNames()).requireRelation(create.table());
-    IndexOptions options = bindOptions();
+    IndexOptions options =
+        bindOptions(
+            Stream.concat(
+                    columns.stream().map(IndexDefinition.Column::expression), Stream.of(predicate))
+                .filter(Objects::nonNull)
+                .anyMatch(
+                    value ->
+                        Expressions.containsNode(value, InvalidIndexes::mayMatchBackReference)));
     if (options != null && options.isInverted()) {
       String name =
           columns.stream().map(IndexDefinition.Column::name).collect(Collectors.joining("_"));
@@ -118,13 +126,14 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
   }
 
   /** Returns null if the statement has none. */
-  private @Nullable IndexOptions bindOptions() {
+  private @Nullable IndexOptions bindOptions(boolean hasBackReference) {
     String method = create.method();
     boolean hasNullOrder =
         create.columns().stream().anyMatch(column -> column.nullsFirst() != column.descending());
     if (method.equals("btree")
         && !hasNullOrder
         && spellings.isEmpty()
+        && !hasBackReference
         && create.includedColumns().isEmpty()
         && create.columns().stream().allMatch(column -> column.operatorClass() == null)) {
       return null;
@@ -145,7 +154,8 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
         create.includedColumns().stream()
             .map(context.getNames().resolveTable(create.table())::getColumnIndex)
             .toList(),
-        List.copyOf(spellings));
+        List.copyOf(spellings),
+        hasBackReference);
   }
 
   private String formatKeyClause(Statement.IndexColumn column) {
