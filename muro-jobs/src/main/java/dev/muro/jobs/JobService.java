@@ -46,6 +46,7 @@ public final class JobService {
   private final Environment environment;
   private final GroupDirectory directory;
   private final JobStore store;
+  private final JobAbortMarkers abortMarkers;
   private final JobRunner runner;
   private final SpanWorkers workers;
   private final KvClient client;
@@ -62,6 +63,7 @@ public final class JobService {
     this.directory = directory;
     this.client = client.withoutSampling();
     store = new JobStore(this.client);
+    abortMarkers = new JobAbortMarkers(store);
     runner = new JobRunner(environment, store, executor);
     workers = new SpanWorkers(environment, transport, executor);
     rpc =
@@ -112,6 +114,7 @@ public final class JobService {
   /** Returns the unfinished job of {@code kind} and {@code name}, which it starts if necessary. */
   private JobRecord submitJob(String kind, String name, Bytes payload, Set<Bytes> fenceKeys) {
     record Submission(JobRecord job, boolean isNew) {}
+    abortMarkers.applyMarkers();
     Submission submission =
         store.runTransaction(
             transaction -> {
@@ -171,6 +174,7 @@ public final class JobService {
 
   /** Returns the unfinished jobs and the retained finished ones, by identifier. */
   public List<JobRecord> listJobs() {
+    abortMarkers.applyMarkers();
     return store.listJobs();
   }
 
@@ -294,7 +298,7 @@ public final class JobService {
   public void maintainJobs() {
     runner.listExecutions().forEach(JobContext::verifyOwnership);
     if (isScheduler()) {
-      List<JobRecord> jobs = store.listJobs();
+      List<JobRecord> jobs = listJobs();
       adoptOrphanedJobs(jobs);
       pruneHistory(jobs);
     }
@@ -356,6 +360,7 @@ public final class JobService {
    * Commits {@code change}. If that starts an epoch, notifies the previous owner and runs the job.
    */
   private void changeJob(long jobId, UnaryOperator<JobRecord> change) {
+    abortMarkers.applyMarkers();
     JobStore.Update update = store.updateJob(jobId, (job, _) -> change.apply(job));
     if (update.current().epoch() != update.previous().epoch()) {
       var _ = callOwner(update.previous(), /* hasEnded= */ true);

@@ -126,7 +126,7 @@ final class JobStore {
     return new MuroException(SqlState.UNDEFINED_OBJECT, "job " + jobId + " does not exist");
   }
 
-  private ReadResult readFresh(ReadRequest request) {
+  ReadResult readFresh(ReadRequest request) {
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
       return Futures.await(snapshot.read(List.of(request))).getFirst();
     }
@@ -141,7 +141,7 @@ final class JobStore {
   }
 
   /** Returns a prefix in key space 1, which holds the system group's named keys. */
-  private static Bytes createPrefix(String name) {
+  static Bytes createPrefix(String name) {
     return new BytesWriter().writeInt(1).writeRaw(Bytes.ofUtf8(name)).toBytes();
   }
 }

@@ -11,6 +11,7 @@ import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.cli.cluster.ClusterDescription;
+import dev.muro.jobs.JobAbortMarkers;
 import dev.muro.schema.store.RecoveredSchema;
 import java.io.PrintWriter;
 import java.sql.SQLException;
@@ -70,7 +71,27 @@ public final class ConsistencyChecks {
     schema
         .listRemovalsInLossWindow()
         .forEach(removal -> reportFinding(PlanReport.describeRemoval(removal)));
+    reportAbortedJobs();
     return findingCount;
+  }
+
+  /** Leaves out the jobs that the operator has started again. */
+  private void reportAbortedJobs() throws SQLException, InterruptedException {
+    client
+        .runQuery(
+            """
+            SELECT kind || ' job ' || job_id || ' (' || name || ')' FROM muro.jobs aborted
+            WHERE pg_catalog.strpos(error, ?) > 0 AND NOT EXISTS (
+              SELECT 1 FROM muro.jobs later
+              WHERE later.kind = aborted.kind AND later.name = aborted.name AND later.job_id > aborted.job_id)
+            ORDER BY job_id
+            """,
+            JobAbortMarkers.ERROR.message())
+        .forEach(
+            job ->
+                reportFinding(
+                    job
+                        + " is aborted, and may have ended in the loss window; check its tables before you start it again"));
   }
 
   private void checkConstraints(ConstraintChecks checks) throws SQLException, InterruptedException {

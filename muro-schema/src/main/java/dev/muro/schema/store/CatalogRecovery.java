@@ -19,6 +19,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.jobs.JobAbortMarkers;
 import dev.muro.replica.recovery.RecoveryPlan;
 import dev.muro.replica.recovery.RecoveryPlanner;
 import dev.muro.replica.recovery.Survey;
@@ -190,21 +191,33 @@ public final class CatalogRecovery {
           OfflineGroupState.encodeResolve(
               prepare.id(), isCommitted ? timestamp - 1 : Request.Resolve.ABORTED));
     }
-    commands.add(
-        OfflineGroupState.encodeCommit(
-            new TreeMap<>(
-                Map.of(
-                    SystemKeys.CATALOG, encoded,
-                    SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes(),
-                    SystemKeys.RESERVED_KEY_SPACES,
-                        new BytesWriter()
-                            .writeInt(system.nextReservedKeySpaceId() + skippedCount)
-                            .toBytes())),
-            timestamp));
+    TreeMap<Bytes, Bytes> writes =
+        new TreeMap<>(
+            Map.of(
+                SystemKeys.CATALOG, encoded,
+                SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes(),
+                SystemKeys.RESERVED_KEY_SPACES,
+                    new BytesWriter()
+                        .writeInt(system.nextReservedKeySpaceId() + skippedCount)
+                        .toBytes()));
+    listAbortedJobKinds(newest, stored)
+        .forEach(kind -> writes.put(JobAbortMarkers.createKey(kind), Bytes.of(1)));
+    commands.add(OfflineGroupState.encodeCommit(writes, timestamp));
     return plan.withApplicationPart(
         commands,
         RecoveredSchema.CODEC.encode(
             new RecoveredSchema(encoded, report.losses(), report.sharers())));
+  }
+
+  /**
+   * A batch could apply chunks again, or after its cancellation. A restore's end or cancellation
+   * changes the catalog, so its record is trusted if it is as new as that.
+   */
+  private List<String> listAbortedJobKinds(StoredCatalog newest, StoredCatalog stored) {
+    return !listLosses(List.of(Span.SYSTEM)).isEmpty()
+            && newest.catalog().version() > stored.catalog().version()
+        ? List.of("batch", "restore")
+        : List.of("batch");
   }
 
   private static StoredCatalog suspendOwnedSequences(

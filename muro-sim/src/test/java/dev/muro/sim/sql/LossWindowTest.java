@@ -144,6 +144,52 @@ class LossWindowTest {
     assertThat(listRestoreJobs()).extracting(JobRecord::state).containsExactly(JobState.FAILED);
   }
 
+  /** The last copy of the system group has the cancelled job, and a cache the next one's mark. */
+  @Test
+  void cancelledRestoreIsNotRepeatedAfterARecovery(@TempDir Path directory) {
+    importBackup(directory);
+    cluster.crashNode(listNodes(2).getFirst());
+    cluster.runStatement(0, "CALL muro.cancel_job(" + listRestoreJobs().getFirst().id() + ")");
+    runForMillis(10_000);
+    assertThat(listRestoreJobs()).extracting(JobRecord::state).containsExactly(JobState.CANCELLED);
+    startImport(new BackupLocation(directory.toString(), Map.of()));
+
+    recoverWithout(0, 1);
+
+    runForMillis(60_000);
+    assertThat(listRestoreJobs()).extracting(JobRecord::state).containsExactly(JobState.FAILED);
+    assertThat(cluster.getFirstNode().getCatalog().tables()).isEmpty();
+    cluster.runStatement(4, "CREATE TABLE damaged (id bigint PRIMARY KEY)");
+    assertThat(listIds("damaged")).isEmpty();
+  }
+
+  /** The last copy of the system group precedes the batch's chunks, and the table has them all. */
+  @Test
+  void finishedBatchIsNotRepeatedAfterARecovery(@TempDir Path directory) {
+    takeBackup(directory);
+    String call =
+        "CALL muro.run_batch('%s', 'SELECT id FROM damaged WHERE id IN (1, 2, 11, 12)', 'UPDATE damaged SET id = id + 10 WHERE id = ANY ($1)')";
+    // The batch's query waits for the table's sites.
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter((_, destination, _, _) -> listNodes(3, 4, 5).contains(destination));
+    CompletableFuture<?> batch =
+        cluster.submitTask(0, node -> SqlSession.runTransaction(node, false, call.formatted("a")));
+    runForMillis(1500);
+    cluster.crashNode(listNodes(2).getFirst());
+    cluster.getSimulation().getNetwork().setMessageFilter((_, _, _, _) -> false);
+    cluster.await(batch);
+
+    recoverWithout(0, 1);
+
+    runForMillis(60_000);
+    assertThat(listIds("damaged")).containsExactly(11L, 12L);
+    assertThat(listJobs("batch")).extracting(JobRecord::state).containsExactly(JobState.FAILED);
+    cluster.runStatement(4, call.formatted("b"));
+    assertThat(listIds("damaged")).containsExactly(21L, 22L);
+  }
+
   /** The only copy of the system group lacks the job, and another node's cache has its mark. */
   @Test
   void restoreWhoseJobIsLostIsUndone(@TempDir Path directory) {
@@ -326,17 +372,22 @@ class LossWindowTest {
     var _ =
         cluster.submitTask(
             0, node -> node.getData().backups().restoreBackup(location, null, Set.of()));
-    while (listRestoreJobs().stream().noneMatch(job -> job.progress().fractionCompleted() > 0)) {
+    while (listRestoreJobs().stream()
+        .noneMatch(job -> !job.state().isFinished() && job.progress().fractionCompleted() > 0)) {
       runForMillis(1);
     }
     assertThat(cluster.getFirstNode().getCatalog().tables()).isEmpty();
   }
 
   private List<JobRecord> listRestoreJobs() {
+    return listJobs("restore");
+  }
+
+  private List<JobRecord> listJobs(String kind) {
     return cluster
         .await(cluster.getFirstNode().submitTask(node -> node.getData().jobs().listJobs()))
         .stream()
-        .filter(job -> job.kind().equals("restore"))
+        .filter(job -> job.kind().equals(kind))
         .toList();
   }
 
