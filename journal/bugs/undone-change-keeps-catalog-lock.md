@@ -7,5 +7,6 @@
   It also [forgot what the lock had protected](undo-forgets-catalog-reads.md).
 - **Fix:** A lock that is taken under a savepoint has a savepoint number of its own, so that the undo releases it and its read alone, and keeps all row locks. While it can be released,
   new key spaces are reserved outside the catalog, and are never reused. The transaction continues [as one with temporary changes](temporary-objects-disturb-others.md#temporary-changes-without-the-lock).
-- **Cost:** One more commit for each such statement that allocates key spaces.
+- **Found under load:** A transaction that asked for the lock again was aborted for a deadlock with the waiter to which it had just passed the lock. A release now clears the reported waits.
+- **Cost:** One more commit for each such statement that allocates key spaces. A later change in a routine gets 40001 if another transaction has meanwhile changed any table, as a first one always did.
 - **Test:** `UnlockedChangeTest.undoneChangeBlocksNoOther` and `ExplicitLockTest.undoneSchemaChangeBlocksNoOther`.

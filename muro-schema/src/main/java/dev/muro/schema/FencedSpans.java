@@ -38,7 +38,7 @@ public final class FencedSpans {
   /**
    * Returns the keys of changed tables and sequences, and of the tables whose writers check them.
    */
-  static List<Span> listForChange(Catalog before, Catalog after) {
+  public static List<Span> listForChange(Catalog before, Catalog after) {
     Set<Span> spans = new LinkedHashSet<>(Schemas.listHiddenSpans(before, after));
     for (TableDescriptor table : before.tables().values()) {
       if (!table.equals(after.tables().get(table.id()))) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.SqlClient;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,24 @@ class UnlockedChangeTest extends ClusterTestBase {
     assertThat(executeSql("TABLE loans")).containsExactly("a");
     assertThat(executeSql("SELECT name FROM report")).containsExactly("b");
     assertThat(runRequest("SELECT name || '!' FROM report")).contains("a!");
+  }
+
+  @Test
+  void routineOfAWriteOutlastsTheDropOfAnotherTemporaryTable() throws Exception {
+    executeSql(
+        CREATE_REPORT,
+        "CREATE OR REPLACE FUNCTION count_rows() RETURNS int LANGUAGE plpgsql AS"
+            + " $$ BEGIN PERFORM pg_advisory_xact_lock(1); CREATE TEMP TABLE t (); RETURN 1; END $$",
+        "SELECT pg_advisory_lock(1)");
+    CompletableFuture<String> response =
+        CompletableFuture.supplyAsync(
+            () -> client.runRequest("BEGIN; SELECT 1; INSERT INTO uses SELECT count_rows()"));
+    awaitRow("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND NOT granted");
+
+    executeSql("DROP TABLE report", "SELECT pg_advisory_unlock(1)");
+
+    assertThat(response.join()).doesNotContain("error ");
+    runRequest("COMMIT");
   }
 
   /** A routine's dynamic statement has no dependencies, so only the catalogs show the conflict. */

@@ -71,6 +71,23 @@ class ExplicitLockRetentionTest {
   }
 
   @Test
+  void waitForARevokedLockIsNoDeadlock() {
+    Runnable release =
+        holder.runRevocableReads(() -> cluster.await(lockAccount(holder, HOME_ACCOUNT)));
+    CompletableFuture<?> waiter = lockAccount(older, HOME_ACCOUNT);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    release.run();
+    CompletableFuture<?> secondLock = lockAccount(holder, HOME_ACCOUNT);
+    cluster.await(waiter);
+    cluster.runFor(Duration.ofSeconds(2));
+    older.rollback();
+
+    cluster.await(secondLock);
+    cluster.await(holder.confirmReads());
+  }
+
+  @Test
   void woundTakesOnlyTheOrdinaryLocks() {
     cluster.await(lockAccount(holder, HOME_ACCOUNT));
     cluster.await(holder.read(List.of(new ReadRequest.Get(encodeAccountKey(HOME_ACCOUNT + 1)))));

@@ -158,7 +158,7 @@ final class TransactionChanges {
     if (newer.version() <= Math.max(comparedVersion, changes.getBase().catalog().version())) {
       return false;
     }
-    comparedVersion = newer.version();
+    comparedVersion = isNested ? comparedVersion : newer.version();
     return canContinueIn(
             changes, newer, isNested ? Activity.IN_STATEMENT : Activity.BETWEEN_STATEMENTS)
         && reads.tryAdvanceTo(newer)
@@ -176,11 +176,13 @@ final class TransactionChanges {
     if (!reads.areNamesUnchanged(base, newer)) {
       return false;
     }
+    if (activity == Activity.IN_STATEMENT) {
+      // A running write cannot continue after a change of any table, even a temporary one.
+      return FencedSpans.listForChange(base, newer).isEmpty();
+    }
     List<Span> fencedSpans = FencedSpans.listForSession(base, newer, temporarySchema.get());
     // A plan that is still running can use further keys.
-    boolean hasAllKeys =
-        activity == Activity.ENDED
-            || (activity == Activity.BETWEEN_STATEMENTS && reads.areCursorsUnaffected(base, newer));
+    boolean hasAllKeys = activity == Activity.ENDED || reads.areCursorsUnaffected(base, newer);
     return fencedSpans.isEmpty()
         || (hasAllKeys && !changes.getTransaction().mayUseKeysIn(fencedSpans));
   }

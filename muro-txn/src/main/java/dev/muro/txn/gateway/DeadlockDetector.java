@@ -47,6 +47,10 @@ final class DeadlockDetector {
   private final Map<TransactionId, Long> probeNanos = new LinkedHashMap<>(0);
 
   private long blocksUntilNanos = Long.MIN_VALUE;
+
+  /** Until then, a report can be of a wait for a lock that has been released. */
+  private long ignoresWaitersUntilNanos = Long.MIN_VALUE;
+
   private long operationStartNanos;
   private @Nullable CompletableFuture<?> operation;
   private BiConsumer<GroupId, TransactionId> deadlockListener = (_, _) -> {};
@@ -65,6 +69,12 @@ final class DeadlockDetector {
     operation = result;
     operationStartNanos = node.getMonotonicNanos();
     blockers.clear();
+  }
+
+  /** Forgets the waiters, since some locks were released. Those that remain are reported again. */
+  void recordRelease() {
+    olderWaiters.clear();
+    ignoresWaitersUntilNanos = node.getMonotonicNanos() + Timeouts.HOLD_NANOS;
   }
 
   private boolean isWaiting() {
@@ -88,7 +98,7 @@ final class DeadlockDetector {
     TransactionId other = (isHolder ? report.waiter() : report.holder()).id();
     if (!isHolder) {
       blockers.put(other, nowNanos);
-    } else {
+    } else if (nowNanos >= ignoresWaitersUntilNanos) {
       blocksUntilNanos = nowNanos + REPORT_NANOS;
       if (report.waiter().compareTo(report.holder()) < 0) {
         olderWaiters.put(other, new Wait(report.group(), nowNanos));

@@ -159,6 +159,7 @@ final class LockOwner {
         .execute(
             () -> {
               explicitLocks.removeSavepointLocks(firstNumber, lastNumber);
+              deadlocks.recordRelease();
               TransactionId holder = id;
               if (holder != null) {
                 lockedGroups.forEach(
