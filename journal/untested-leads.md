@@ -5,13 +5,10 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Area | Lead |
 |---|---|
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. Many sessions can each keep four small cursors, which only the heap's guard counts. |
-| Storage | A disk that fills between `RunIngester`'s check and its undo record. By reading, the node restarts with its data, as after a failed flush. |
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
 | Schema changes | Slice changes have not run beside writers and crashes. |
-| Upgrade | The checksums of a `SliceChange` differ between the builds, so a leader change between its passes may give a false XX001. A rolling upgrade twice cancelled a rewrite whose session's node stopped. |
 | Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |
 | Temporary types | A permanent column of a `pg_temp` type seemed to keep a dead session's trigger firing. |
 | Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. |
 | Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |
-| TLS | A certificate's renewal under open sessions, and key updates. |

@@ -1,9 +1,9 @@
 package dev.muro.pgwire;
 
 import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.engine.NodeShutdownException;
 import dev.muro.pgwire.io.SocketListener;
 import dev.muro.pgwire.session.SessionServices;
 import dev.muro.pgwire.session.StatementCache;
@@ -58,8 +58,7 @@ public final class PgServer implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
-    MuroException cause =
-        new MuroException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to node shutdown");
+    MuroException cause = new NodeShutdownException();
     registry.getSessions().forEach(session -> session.cancel(cause));
     timer.shutdownNow();
   }

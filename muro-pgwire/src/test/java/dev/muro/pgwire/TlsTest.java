@@ -140,6 +140,27 @@ class TlsTest {
     }
   }
 
+  /** In TLS 1.3, a repeated handshake is a key update that asks for the server's too. */
+  @Test
+  void sessionOutlastsKeyUpdates() throws Exception {
+    try (Socket socket = sendSslRequest(0)) {
+      assertThat(socket.getInputStream().read()).isEqualTo('S');
+      SSLSocket tls =
+          (SSLSocket)
+              new NonValidatingFactory(null)
+                  .createSocket(socket, "localhost", socket.getPort(), true);
+      WireClient client = WireClient.connect(tls, ServerFixture.PASSWORD);
+      assertThat(tls.getSession().getProtocol()).isEqualTo("TLSv1.3");
+
+      for (int id = 0; id < 50; id++) {
+        tls.startHandshake();
+        client.addMessage('Q', "INSERT INTO items VALUES (%d, 'a')".formatted(id)).flush();
+        tls.startHandshake();
+        assertThat(client.readResponses(1)).isEqualTo("tag(INSERT 0 1) ready(I)");
+      }
+    }
+  }
+
   /** The socket stays open, as with a client that waits for the server's close_notify. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -78,6 +78,19 @@ class JobSqlTest extends ClusterTestBase {
   }
 
   @Test
+  void buildOutlastsTheShutdownOfItsSessionsNode() throws Exception {
+    String id = startPausedBuild("restarted");
+
+    cluster.restartNode(1);
+
+    assertThatThrownBy(build::get).hasCauseInstanceOf(SQLException.class);
+    cluster.executeWhenAvailable(
+        1, "SELECT count(*) FROM restarted", "CALL muro.resume_job(" + id + ")");
+    awaitState(id, "succeeded");
+    assertThat(listIndexes("restarted")).hasSize(2);
+  }
+
+  @Test
   void cancelledBuildIsUndone() throws Exception {
     String id = startPausedBuild("cancelled");
     executeSql("CALL muro.cancel_job(" + id + ")");

@@ -24,6 +24,7 @@ import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.NodeShutdownException;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.RetiredRewrites;
 import dev.muro.schema.lease.CatalogLease;
@@ -413,6 +414,9 @@ public final class RewriteService implements LayoutRewriter {
           // The job is paused or has another owner.
           store.refreshCache();
           store.checkWritable(Rewrites.listUsedSpans(stored.catalog(), rewriteId));
+        }
+        if (cancellation.getCause() instanceof NodeShutdownException shutdown) {
+          throw shutdown;
         }
         if (cancellation.isCancelled() && !isCancelled) {
           isCancelled = true;

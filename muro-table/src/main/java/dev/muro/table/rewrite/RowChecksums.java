@@ -40,10 +40,21 @@ public final class RowChecksums {
   private final SliceRange copiedSlices;
   private final Catalog scannedCatalog;
   private final TableScan scan;
+  private final @Nullable SliceChange sliceChange;
 
-  /** Creates the checksums of {@code backfill}, whose pass is read-only. */
-  public RowChecksums(TableBackfill backfill) {
+  RowChecksums(TableBackfill backfill) {
+    this(backfill, /* readsWholeRows= */ false);
+  }
+
+  /**
+   * Creates the checksums of {@code backfill}, whose pass is read-only.
+   *
+   * @param readsWholeRows whether a {@link SliceChange} also sums the values that it does not move,
+   *     as protocol version 8 does. Both passes must agree in that
+   */
+  public RowChecksums(TableBackfill backfill, boolean readsWholeRows) {
     table = backfill.table();
+    sliceChange = readsWholeRows ? null : SliceChange.findChange(table);
     Shadow shadow = requireNonNull(table.shadow());
     form = shadow.table();
     copiedSlices =
@@ -105,7 +116,7 @@ public final class RowChecksums {
     return TableBackfill.readBatch(
         new TableReader(scannedCatalog, source, KeyHints.NONE),
         scan,
-        SliceChange.findChange(table),
+        sliceChange,
         suffixes,
         BATCH_ROWS,
         row -> {
