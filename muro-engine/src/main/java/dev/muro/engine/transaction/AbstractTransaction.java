@@ -52,9 +52,6 @@ public abstract sealed class AbstractTransaction
   /** A statement that waits for a schema change rolls its transaction back first. */
   boolean isRolledBack;
 
-  /** Whether a result has been fetched, after which a replay may be impossible. */
-  boolean hasFetchedResult;
-
   final TransactionAudit audit;
 
   AbstractTransaction(EngineServices services, TransactionOptions options) {
@@ -199,8 +196,8 @@ public abstract sealed class AbstractTransaction
         services.rewrites().awaitConflictingJob(pending.getRewriteId());
         yield new RetryTransactionException(String.valueOf(pending.getMessage()));
       }
-      case GroupUnavailableException late when late.isSnapshotUnproven() && !hasFetchedResult ->
-          new RetryTransactionException(String.valueOf(late.getMessage()));
+      case GroupUnavailableException late when late.isSnapshotUnproven() ->
+          new RetryTransactionException(nameFragments(late));
       case GroupUnavailableException unavailable -> nameFragments(unavailable);
       case ConstraintViolationException violation ->
           AccessControl.of(services.catalogStore().getCache().getCatalog())

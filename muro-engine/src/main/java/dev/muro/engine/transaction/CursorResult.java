@@ -34,7 +34,6 @@ final class CursorResult implements StatementResult {
   public @Nullable Object @Nullable [] fetchRow() {
     try {
       @Nullable Object[] row = cursor.nextRow();
-      transaction.hasFetchedResult = true;
       if (row == null) {
         recordExecution();
       } else {

@@ -18,6 +18,7 @@ class SlowLeaderSnapshotTest {
 
   private final SqlCluster cluster = new SqlCluster(1);
   private final Simulation simulation = cluster.getSimulation();
+  private Runnable beforeQueries = () -> {};
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -31,6 +32,41 @@ class SlowLeaderSnapshotTest {
     assertThat(
             runAtDelayedGateway(true, "SELECT * FROM notes WHERE id = 1", TOTALS_QUERY).getFirst())
         .containsExactly(0L, 2L);
+  }
+
+  /** The round ends without the leader, whose later answers are too slow for a proof. */
+  @Test
+  void laterQueryIsReplayedAfterTheGatewayWasCutOffFromTheLeader() {
+    beforeQueries =
+        () -> {
+          List<NodeId> gateways = cluster.listSiteNodes(4);
+          List<NodeId> leaders = cluster.listSiteNodes(2);
+          long endNanos = simulation.getNowNanos() + Duration.ofSeconds(2).toNanos();
+          simulation
+              .getNetwork()
+              .setMessageFilter(
+                  (source, destination, service, _) ->
+                      service == Service.TXN
+                          && gateways.contains(source)
+                          && leaders.contains(destination)
+                          && simulation.getNowNanos() < endNanos);
+          for (SqlNode gateway : cluster.listRunningNodes()) {
+            var _ =
+                gateway.submitTask(
+                    node ->
+                        SqlSession.runTransaction(
+                            node, true, "SELECT * FROM notes WHERE id = 1", "SELECT 1"));
+          }
+          simulation.runFor(Duration.ofMillis(1500));
+        };
+
+    assertThat(
+            runAtDelayedGateway(
+                    true,
+                    "SELECT count(*) FROM notes WHERE id = 1",
+                    "SELECT (SELECT total FROM counters WHERE id = 1)::bigint + (SELECT total FROM counters WHERE id = 2)")
+                .getLast())
+        .containsExactly(0L);
   }
 
   private List<Object[]> runAtDelayedGateway(boolean readOnly, String... queries) {
@@ -57,6 +93,7 @@ class SlowLeaderSnapshotTest {
                 service == Service.TXN && gateways.contains(source) && leaders.contains(destination)
                     ? REQUEST_DELAY
                     : Duration.ZERO);
+    beforeQueries.run();
 
     return cluster
         .await(cluster.submitTask(4, node -> SqlSession.runTransaction(node, readOnly, queries)))
