@@ -9,6 +9,5 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Schema changes | Slice changes have not run beside writers and crashes. |
 | Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |
-| Temporary types | A permanent column of a `pg_temp` type seemed to keep a dead session's trigger firing. |
 | Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. |
 | Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |

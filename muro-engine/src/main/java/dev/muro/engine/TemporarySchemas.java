@@ -7,9 +7,7 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
-import dev.muro.common.SqlState;
 import dev.muro.engine.batch.BackgroundSession;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Names the temporary schemas of this node's sessions, and drops those of ended ones. Thread-safe.
@@ -70,7 +67,8 @@ public final class TemporarySchemas {
         if (owner.equals(self)
             && !usedNames.contains(schema)
             && !detachForeignChildren(schema, services)) {
-          dropSchema(schema, services);
+          executeSql(
+              "DROP SCHEMA " + Identifiers.quoteIfNeeded(schema) + " CASCADE", schema, services);
         }
       } catch (RuntimeException failure) {
         firstFailure = firstFailure == null ? failure : firstFailure;
@@ -112,27 +110,6 @@ public final class TemporarySchemas {
           Futures.await(services.rewrites().startRewrite(change, "its parent table is dropped"));
     }
     return !children.isEmpty();
-  }
-
-  /** A type stays for as long as a permanent object uses it, but the schema's rows do not. */
-  private static void dropSchema(String schema, EngineServices services) {
-    try {
-      executeSql("DROP SCHEMA " + Identifiers.quoteIfNeeded(schema) + " CASCADE", schema, services);
-    } catch (MuroException e) {
-      Catalog catalog = services.catalogStore().getCache().getCatalog();
-      String tableNames =
-          catalog.tables().values().stream()
-              .filter(table -> Schemas.getSchema(catalog, table.name()).equals(schema))
-              .map(
-                  table ->
-                      Identifiers.quoteIfNeeded(Schemas.splitName(catalog, table.name()).name()))
-              .map(name -> SearchPath.TEMPORARY_SCHEMA + "." + name)
-              .collect(Collectors.joining(", "));
-      if (e.getSqlState() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST && !tableNames.isEmpty()) {
-        executeSql("DROP TABLE " + tableNames + " CASCADE", schema, services);
-      }
-      throw e;
-    }
   }
 
   private static void executeSql(String sql, String temporarySchema, EngineServices services) {

@@ -216,8 +216,26 @@ record CatalogEditor(
               : result;
     }
     // A type can use only older ones.
+    MuroException failure = null;
+    int keptCount = 0;
     for (UserType type : UserType.listTypes(result).reversed()) {
-      result = names.contains(type.name()) ? type.dropFrom(result) : result;
+      try {
+        result = names.contains(type.name()) ? type.dropFrom(result) : result;
+      } catch (MuroException e) {
+        if (e.getSqlState() != SqlState.DEPENDENT_OBJECTS_STILL_EXIST
+            || !drop.names().stream().allMatch(SearchPath::isTemporarySchema)) {
+          throw e;
+        }
+        failure = e;
+        keptCount++;
+      }
+    }
+    // A temporary type stays while a permanent object uses it, but the other objects do not.
+    if (failure != null) {
+      if (keptCount == names.size()) {
+        throw failure;
+      }
+      return result;
     }
     for (String schema : drop.names()) {
       result =

@@ -99,16 +99,19 @@ class TemporaryObjectTest extends ClusterTestBase {
   }
 
   @Test
-  void typeOfAPermanentColumnKeepsNoTemporaryTable() throws Exception {
+  void typeOfAPermanentColumnKeepsNoOtherTemporaryObject() throws Exception {
     executeAsGuest(
         "RESET ROLE",
         "CREATE TEMP TABLE scratch (id int); CREATE TYPE pg_temp.grade AS ENUM ('a')",
-        "CREATE TABLE results AS SELECT 'a'::pg_temp.grade AS grade");
+        "CREATE TABLE results AS SELECT 'a'::pg_temp.grade AS grade",
+        "CREATE FUNCTION pg_temp.skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+        "CREATE TRIGGER skip_row BEFORE INSERT ON results FOR EACH ROW EXECUTE FUNCTION pg_temp.skip_row()");
 
     guest.close();
 
     awaitRow("SELECT 1 WHERE NOT EXISTS (SELECT FROM pg_class WHERE relname = 'scratch')");
-    assertThat(executeSql("TABLE results")).containsExactly("a");
+    assertThat(executeSql("INSERT INTO results TABLE results", "TABLE results"))
+        .containsExactly("a", "a");
     executeSql("DROP TABLE results");
   }
 

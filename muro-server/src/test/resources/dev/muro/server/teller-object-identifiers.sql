@@ -69,6 +69,8 @@ SELECT viewname FROM pg_views WHERE viewname IN ('pg_tables', 'schemata') AND de
 SELECT oid::regclass::text, pg_total_relation_size(oid), 'vault.pair'::regclass::oid = oid FROM pg_class WHERE relname = 'pair'
 SET search_path = vault, public
 SELECT pg_typeof(1::cents)::text, pg_typeof(NULL::pair[])::text, pg_typeof(NULL::crates)::text
+CREATE FUNCTION list_types(p pair) RETURNS text LANGUAGE plpgsql AS 'DECLARE c crates%ROWTYPE; v pair; r record; BEGIN SELECT 1 a INTO r; RETURN concat_ws('','', pg_typeof(p), pg_typeof(c), pg_typeof(v), pg_typeof(r)); END'
+SELECT list_types(NULL)
 RESET search_path
 # An index is described as it was declared.
 CREATE EXTENSION pg_trgm
@@ -86,4 +88,6 @@ DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROC
 # A row type is a regtype also without any type of the user's.
 CREATE TABLE branches (id int)
 SELECT reltype::regtype::text, 'branches[]'::regtype::text, 'pg_class'::regtype::text FROM pg_class WHERE relname = 'branches'
-DROP TABLE branches
+CREATE TEMP TABLE drafts (id int)
+SELECT 'drafts'::regtype::text, 'drafts[]'::regtype::text
+DROP TABLE branches, drafts

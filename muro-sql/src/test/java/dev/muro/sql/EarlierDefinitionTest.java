@@ -115,7 +115,8 @@ class EarlierDefinitionTest {
         "to_jsonb(column1) | (t.*) | (COALESCE(t.*))",
         "to_jsonb(column1) | (\"t\" . *, 7) | (COALESCE(\"t\" . *), 7)",
         "to_jsonb((column1).b) | (t.*), (t.*) | (COALESCE(t.*)), (COALESCE(t.*))",
-        "to_jsonb(column1) | ((t.*).*) | ((t.*).*)",
+        "to_jsonb(column1) | ((t.*).*) | (COALESCE((t.*)))",
+        "to_jsonb(column2) | ((t.*).*) | ((t.*).*)",
         "to_jsonb(column1) | ((t).*) | (COALESCE((t)))",
         "to_jsonb((column1).b) | ((t.*).*) | (COALESCE((t.*)))",
         "to_jsonb(column2) | (t.*) | (t.*)"
@@ -161,6 +162,7 @@ class EarlierDefinitionTest {
         "INSERT INTO u VALUES (t.*), ((r).*) | INSERT INTO u VALUES (t.*), ((r).*)",
         "INSERT INTO u VALUES (t.*) LIMIT 1 | INSERT INTO u VALUES (COALESCE(t.*)) LIMIT 1",
         "VALUES (((VALUES (t.*))).*) | VALUES (COALESCE(((VALUES (COALESCE(t.*))))))",
+        "VALUES ((t). /* a.b */ *) | VALUES (COALESCE((t)))",
         "VALUES (t.*) ) | VALUES (t.*) )"
       })
   void stringBodySpellsOutWholeRowsUnlessItIsMarked(String storedBody, String expectedBody) {
@@ -185,6 +187,22 @@ class EarlierDefinitionTest {
     assertThat(catalog.views().get("numbers").columnTypes())
         .extracting(SqlType::kind)
         .containsExactly(expectedKind);
+  }
+
+  @Test
+  void storedViewStillSelectsTheFieldOfAScalarFunction() {
+    String source = " FROM (SELECT g FROM generate_series(1, 2) g(i)) numbers";
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "fields",
+            "SELECT (g).i" + source,
+            List.of("i"),
+            List.of(SqlType.INT4),
+            List.of(),
+            SearchPath.DEFAULT);
+    Catalog catalog = Views.createView(Catalog.EMPTY, view, false);
+    assertThat(ViewDefinition.formatQuery(catalog, List.of(), view, SearchPath.DEFAULT))
+        .isEqualToNormalizingWhitespace("SELECT (g) AS i" + source);
   }
 
   private static String migrateBody(RoutineDescriptor function) {

@@ -240,6 +240,15 @@ public final class CompiledRoutine {
       }
 
       @Override
+      public @Nullable SqlType findDeclaredType(Expr.Column name) {
+        Integer slot = sql.findSlot(name);
+        return slot == null || !rowTypes.containsKey(slot)
+            ? null
+            : new VariableTypeResolver(createResolver(frame.getCatalog(), frame))
+                .resolveDeclaredType(body.variables().get(slot).type());
+      }
+
+      @Override
       public RoutineBody.NameConflict getNameConflict() {
         return sql.nameConflict();
       }

@@ -19,9 +19,10 @@ public final class SourceRanges {
   public record Range(int start, int end) {}
 
   /**
-   * A text such as {@code (row).name} or {@code table.*}, whose last part is at {@code nameStart}.
+   * A text such as {@code (row).name} or {@code table.*}, whose last dot is at {@code dotStart},
+   * and its last part at {@code nameStart}.
    */
-  public record Selection(int start, int nameStart, int end) {}
+  public record Selection(int start, int dotStart, int nameStart, int end) {}
 
   private final IdentityHashMap<Object, Selection> selections = new IdentityHashMap<>();
   private final NavigableMap<Integer, Object> namedNodes = new TreeMap<>();

@@ -105,7 +105,11 @@ final class TokenStream {
     if (ranges != null) {
       ranges.recordSelection(
           node,
-          new SourceRanges.Selection(start, tokens.get(getPosition() - 1).start(), getEndOffset()));
+          new SourceRanges.Selection(
+              start,
+              tokens.get(getPosition() - 2).start(),
+              tokens.get(getPosition() - 1).start(),
+              getEndOffset()));
     }
     return node;
   }

@@ -74,9 +74,7 @@ public final class ValuesStars {
       return routine;
     }
     // Early builds of version 9 stored no mark, but only that version stores a routine's OID.
-    String key = ObjectKeys.ofRoutine(routine.getSignature());
-    return catalog.listObjects(RelationOid.class).stream()
-            .anyMatch(oid -> oid.relationName().equals(key))
+    return hasStoredOid(catalog, ObjectKeys.ofRoutine(routine.getSignature()))
         ? routine
         : routine.withBody(spellWholeRows(routine.body(), ranges, _ -> true), false);
   }
@@ -90,17 +88,28 @@ public final class ValuesStars {
       return List.of(view);
     }
     SourceRanges ranges = parseRanges(view, catalog);
+    if (ranges.listValuesStars().isEmpty()) {
+      return List.of(view);
+    }
+    boolean isOfVersion9 = hasStoredOid(catalog, ObjectKeys.ofType(view.name()));
     return Stream.of(
             spellWholeRows(
                 view.sql(),
                 ranges,
                 star ->
-                    !(star instanceof Expr.Field field && field.row() instanceof Expr.WholeRow)),
+                    !(isOfVersion9
+                        && star instanceof Expr.Field field
+                        && field.row() instanceof Expr.WholeRow)),
             view.sql(),
             spellWholeRows(view.sql(), ranges, _ -> true))
         .distinct()
         .map(sql -> view.withText(sql, false))
         .toList();
+  }
+
+  private static boolean hasStoredOid(Catalog catalog, String key) {
+    return catalog.listObjects(RelationOid.class).stream()
+        .anyMatch(oid -> oid.relationName().equals(key));
   }
 
   private static String spellWholeRows(
@@ -111,8 +120,7 @@ public final class ValuesStars {
     for (Expr star : ranges.listValuesStars()) {
       if (isWholeRow.test(star)) {
         SourceRanges.Selection range = requireNonNull(ranges.findSelection(star));
-        int rowEnd =
-            star instanceof Expr.Field ? sql.lastIndexOf('.', range.nameStart()) : range.end();
+        int rowEnd = star instanceof Expr.Field ? range.dotStart() : range.end();
         edits.put(range.start(), () -> text.insert(range.start(), "COALESCE("));
         edits.put(rowEnd, () -> text.replace(rowEnd, range.end(), ")"));
       }

@@ -402,6 +402,15 @@ public final class ViewDefinition {
     }
   }
 
+  /** Declares that {@code selection} of a field stands for its whole operand. */
+  public void removeField(Expr selection) {
+    SourceRanges.Selection range = ranges.findSelection(selection);
+    if (range != null) {
+      replacements.put(range.dotStart(), new Replacement(range.end(), " "));
+      renamedFields.add(range.dotStart());
+    }
+  }
+
   private static String findPresentName(Expression row, NamedValue field) {
     List<NamedValue> matches =
         CompositeBinder.listFields(row).stream()

@@ -162,6 +162,13 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
     if (row.type().kind() == TypeKind.RECORD) {
       return SystemCatalogBinder.selectField(row, name);
     }
+    if (row.type().kind() != TypeKind.COMPOSITE
+        && context.isInViewText()
+        && !name.equals(ALL_FIELDS)) {
+      // The text was valid when protocol version 8 took the alias of a scalar function for a row.
+      context.editViewDefinition(definition -> definition.removeField(selection));
+      return row;
+    }
     NamedValue match = Scope.findColumn(listKnownFields(row), name);
     if (match == null && !name.equals(ALL_FIELDS)) {
       throw new MuroException(

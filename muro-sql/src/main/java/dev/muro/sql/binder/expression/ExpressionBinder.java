@@ -524,7 +524,7 @@ public sealed class ExpressionBinder permits SpellingRecorder {
               + " is not an aggregate function");
     }
     return call.name().equals("pg_typeof")
-        ? new NameStringBinder(context).qualifyTypeName(result)
+        ? new NameStringBinder(context).qualifyTypeName(call, result)
         : result;
   }
 

@@ -15,12 +15,14 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
+import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.types.EnumType;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -28,6 +30,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +81,12 @@ record NameStringBinder(BindContext context) {
     boolean isRelation = type.kind() == TypeKind.REGCLASS;
     Expression cast =
         new SystemCatalogBinder(context)
-            .castValue(binder.bind(isRelation ? resolveRelationLiteral(literal) : literal), type);
+            .castValue(
+                binder.bind(
+                    isRelation
+                        ? resolveRelationLiteral(literal)
+                        : qualifyTemporaryType(literal, type)),
+                type);
     context.editViewDefinition(definition -> definition.recordObjectLiteral(literal, type.kind()));
     if (!isRelation && context.isSchemaChange() && !context.isInViewText()) {
       var _ =
@@ -88,6 +96,29 @@ record NameStringBinder(BindContext context) {
                   EvaluationContext.EMPTY, context.getNames().getCatalog()));
     }
     return cast;
+  }
+
+  /** The path that the cast of {@code literal} to {@code type} keeps has no temporary schema. */
+  private Expr.StringLiteral qualifyTemporaryType(Expr.StringLiteral literal, SqlType type) {
+    String schema = context.getNames().getRelationPath().temporarySchema();
+    NameString name = NameString.tryParse(literal.value().replaceFirst("\\[]$", ""));
+    if (type.kind() != TypeKind.REGTYPE
+        || schema == null
+        || name == null
+        || name.schema() != null) {
+      return literal;
+    }
+    Catalog catalog = context.getNames().getCatalog();
+    Predicate<String> hasType =
+        candidate -> {
+          String storedName = StoredNames.join(candidate, name.name());
+          return catalog.findTable(storedName).isPresent()
+              || catalog.views().containsKey(storedName)
+              || UserType.findType(catalog, storedName).isPresent();
+        };
+    return schema.equals(context.getNames().getRelationPath().findSchema(hasType))
+        ? new Expr.StringLiteral(Identifiers.quoteIfNeeded(schema) + "." + literal.value())
+        : literal;
   }
 
   /** Returns {@code literal} with its relation's present name. */
@@ -122,8 +153,10 @@ record NameStringBinder(BindContext context) {
    * qualified where the reader's path does not find it. A check or default cannot read the catalog
    * for that.
    */
-  Expression qualifyTypeName(Expression result) {
-    Expression type = Expressions.rewrite(result, this::useCatalogOid);
+  Expression qualifyTypeName(Expr.Call call, Expression result) {
+    Expression type =
+        Expressions.rewrite(
+            useDeclaredType(call.arguments().getFirst(), result), this::useCatalogOid);
     boolean mayBeHidden =
         context.isInViewText()
             || !(context.isSchemaChange()
@@ -133,6 +166,29 @@ record NameStringBinder(BindContext context) {
         ? new SystemCatalogBinder(context)
             .castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())
         : type;
+  }
+
+  /** A routine holds a variable of a composite type as an unnamed row. */
+  private Expression useDeclaredType(Expr argument, Expression result) {
+    VariableScope variables = context.getVariables();
+    SqlType declared =
+        variables != null && argument instanceof Expr.Column name
+            ? variables.findDeclaredType(name)
+            : null;
+    if (declared == null) {
+      return result;
+    }
+    return Expressions.rewrite(
+        result,
+        node ->
+            node instanceof Expression.Constant constant
+                    && node.type().kind() == TypeKind.REGTYPE
+                    && constant.getValue() instanceof NamedOid type
+                    && type.oid() == TypeKind.RECORD.getOid()
+                ? context
+                    .getBuilder()
+                    .buildFunction("pg_typeof", List.of(Expression.Constant.of(null, declared)))
+                : node);
   }
 
   /** Gives a constant regtype the OID that the system catalog has for the name. */

@@ -2,6 +2,7 @@ package dev.muro.sql.binder.routine;
 
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.RoutineBody;
+import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,11 @@ public interface VariableScope {
   @Nullable Expression findVariable(Expr.Column name);
 
   RoutineBody.NameConflict getNameConflict();
+
+  /** Returns the declared type of the variable {@code name}, whose value may be an unnamed row. */
+  default @Nullable SqlType findDeclaredType(Expr.Column name) {
+    return null;
+  }
 
   default boolean isReturnBody() {
     return false;
