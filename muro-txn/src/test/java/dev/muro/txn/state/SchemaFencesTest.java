@@ -82,6 +82,19 @@ class SchemaFencesTest {
   }
 
   @Test
+  void boundsAreMergedOnlyBeyondTheStatedLimit() {
+    List<Fence> added =
+        IntStream.rangeClosed(1, 16_384)
+            .mapToObj(version -> createFence(version, LIVE_KEY, true))
+            .toList();
+    SchemaFences full = SchemaFences.NONE.addFences(added, 1);
+
+    assertThat(full.fences()).isEqualTo(added);
+    assertThat(full.addFences(List.of(createFence(16_385, LIVE_KEY, true)), 1).fences())
+        .hasSize(16_384);
+  }
+
+  @Test
   void mergedFencesRejectAllThatTheOriginalOnesReject() {
     Random random = new Random(1);
     List<Fence> originals = new ArrayList<>();
