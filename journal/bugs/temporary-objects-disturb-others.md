@@ -26,5 +26,5 @@ catalog and moves the changes to it (`TemporaryChanges`).
 - **Rejected:** Committing each temporary change at once would need a second commit for every rollback, and would show the tables to others early.
 - **Cost:** One more commit of the system group for each such statement that allocates key spaces. A `COPY` into a table that is new in such a transaction is no bulk load, so the limit of 4 GiB applies.
   The commit waits for an open migration, where the first change used to.
-- **Not covered:** `ALTER ROLE` of one's own password, and `ALTER DEFAULT PRIVILEGES`, are permanent changes that any role may make, and hold the lock.
+- **Other forms:** Any role may also change its own password and default privileges. For a role that cannot create permanent objects, those move to the newest catalog in the same way (`SelfServiceChanges`).
 - **Test:** `TemporaryObjectTest` and `UnlockedChangeTest`.

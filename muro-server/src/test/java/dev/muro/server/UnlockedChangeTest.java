@@ -3,6 +3,7 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.SqlClient;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -90,6 +91,25 @@ class UnlockedChangeTest extends ClusterTestBase {
     executeSql("CREATE TABLE loans (id int)");
 
     runRequest("ROLLBACK TO s; COMMIT");
+  }
+
+  @Test
+  void ownPasswordAndDefaultPrivilegesBlockNoMigration() throws SQLException {
+    executeSql("CREATE USER clerk PASSWORD 'old' IN ROLE guest");
+    runRequest("SET ROLE clerk; BEGIN; ALTER ROLE clerk PASSWORD 'new'");
+    runRequest("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO guest");
+
+    executeSql("CREATE TABLE loans (id int)");
+
+    runRequest("COMMIT");
+    String url = "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(2) + "/muro";
+    DriverManager.getConnection(url, "clerk", "new").close();
+    assertThat(executeSql("SELECT count(*) FROM pg_default_acl")).containsExactly("1");
+
+    runRequest("BEGIN; ALTER ROLE clerk PASSWORD 'newer'; SAVEPOINT s");
+    executeSql("REVOKE guest FROM clerk");
+    assertThat(client.runRequest("TABLE accounts")).contains("error 42501");
+    assertThat(client.runRequest("ROLLBACK TO s; COMMIT")).contains("error 40001");
   }
 
   @Test

@@ -33,32 +33,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A difference between two catalogs that lies within temporary schemas. No other session can name
- * those, so it needs no lock until it is applied to the newest catalog at the commit.
+ * those, so it needs no lock until it is applied to the newest catalog at the commit. It can also
+ * have {@link SelfServiceChanges}.
  *
  * @param schemas the temporary schemas whose content differs
  */
 public record TemporaryChanges(Catalog base, Catalog changed, Set<String> schemas) {
 
-  /** Returns the difference, or null if a role or a permanent object differs. */
+  /** Returns the difference, or null if a permanent object or the rights of a role differ. */
   public static @Nullable TemporaryChanges findBetween(Catalog base, Catalog changed) {
     Set<String> schemas =
         Stream.concat(streamChangedSchemas(base, changed), streamChangedSchemas(changed, base))
             .collect(Collectors.toSet());
+    TemporaryChanges changes = new TemporaryChanges(base, changed, schemas);
     return schemas.contains(TemporaryObjects.PERMANENT)
-            || !replaceAcls(base, Map.of()).equals(replaceAcls(changed, Map.of()))
+            || !changes.getSelfServiceChanges().coverAllDifferences()
         ? null
-        : new TemporaryChanges(base, changed, schemas);
+        : changes;
+  }
+
+  public boolean isEmpty() {
+    return schemas.isEmpty() && !changesRoles();
+  }
+
+  /** Returns whether a password or a default privilege differs. */
+  private boolean changesRoles() {
+    return !getSelfServiceChanges().isEmpty();
+  }
+
+  private SelfServiceChanges getSelfServiceChanges() {
+    return new SelfServiceChanges(AccessControl.of(base), AccessControl.of(changed));
   }
 
   /** Returns whether both have the same definitions, roles and grants, in any order. */
   public static boolean haveSameContent(Catalog first, Catalog second) {
     TemporaryChanges changes = findBetween(first, second);
-    return changes != null && changes.schemas().isEmpty();
+    return changes != null && changes.isEmpty();
   }
 
   /** Returns {@code newer}, with the content that {@code schemas} have in {@code changed}. */
   public Catalog applyTo(Catalog newer) {
-    if (schemas.isEmpty()) {
+    if (isEmpty()) {
       return newer;
     }
     Catalog others = selectContent(newer, false);
@@ -69,7 +84,8 @@ public record TemporaryChanges(Catalog base, Catalog changed, Set<String> schema
     views.putAll(own.views());
     Map<SecuredObject, Acl> acls = selectAcls(newer, false);
     acls.putAll(selectAcls(changed, true));
-    return replaceAcls(newer, acls)
+    return getSelfServiceChanges()
+        .applyTo(AccessControl.of(newer), acls)
         .storeIn(
             new Catalog(
                 newer.version(),
@@ -84,7 +100,7 @@ public record TemporaryChanges(Catalog base, Catalog changed, Set<String> schema
    * which their new content refers, or uses one of its identifiers.
    */
   public boolean conflictsWith(Catalog newer) {
-    if (schemas.isEmpty()) {
+    if (isEmpty()) {
       return false;
     }
     Catalog own = selectContent(changed, true);
@@ -95,6 +111,7 @@ public record TemporaryChanges(Catalog base, Catalog changed, Set<String> schema
     return !describeSchemas(base).equals(describeSchemas(newer))
         || streamOids(others).anyMatch(oids::contains)
         || !others.selectUsedSpans(spans).isEmpty()
+        || getSelfServiceChanges().conflictsWith(newer)
         || mentionsDroppedRole(newer)
         || !newer.objects().containsAll(base.listObjects(InstalledExtension.class))
         || mentionsChangedObject(own, newer)
@@ -107,7 +124,7 @@ public record TemporaryChanges(Catalog base, Catalog changed, Set<String> schema
   }
 
   private boolean mentionsDroppedRole(Catalog newer) {
-    AccessControl own = replaceAcls(Catalog.EMPTY, selectAcls(changed, true));
+    AccessControl own = new AccessControl(0, Map.of(), selectAcls(changed, true), Map.of(), 0);
     return AccessControl.of(base).roles().keySet().stream()
         .filter(roleId -> !AccessControl.of(newer).roles().containsKey(roleId))
         .anyMatch(own::hasDependentObjects);
@@ -244,15 +261,5 @@ public record TemporaryChanges(Catalog base, Catalog changed, Set<String> schema
 
   private boolean isInSchemas(Catalog catalog, @Nullable String storedName) {
     return schemas.contains(TemporaryObjects.findSchema(catalog, storedName));
-  }
-
-  private static AccessControl replaceAcls(Catalog catalog, Map<SecuredObject, Acl> acls) {
-    AccessControl access = AccessControl.of(catalog);
-    return new AccessControl(
-        access.nextRoleId(),
-        access.roles(),
-        acls,
-        access.defaults(),
-        access.maxPrivilegeAgeMillis());
   }
 }
