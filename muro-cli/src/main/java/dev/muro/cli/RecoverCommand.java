@@ -83,6 +83,8 @@ final class RecoverCommand implements Callable<Integer> {
       throws IOException, InterruptedException, SQLException {
     PlanReport.printPlan(plan, out);
     out.println("all members have joined the new cluster " + plan.membership().formatClusterId());
+    // Otherwise a later start would run the lost nodes, which can form the previous cluster.
+    cluster.forgetRemovedNodes(plan.membership());
     coordinator.waitUntilServing(plan, nodes -> out.println("waiting for the groups on " + nodes));
     ClusterDescription description = cluster.readDescription();
     List<String> memberNames =

@@ -95,6 +95,9 @@ class RecoverCommandTest {
         .isEqualTo("7000001 6500001");
     assertThat(executeSql("SELECT count(*) FROM customers WHERE name IN ('a', 'b', 'c')"))
         .isEqualTo("3");
+    assertThat(ClusterDirectory.of(directory).readDescription().listNodes())
+        .extracting(ClusterDescription.Node::name)
+        .containsExactly("r02-1");
   }
 
   /** The catalog's last copy is on r02, and that of the rows on r03, which misses a migration. */

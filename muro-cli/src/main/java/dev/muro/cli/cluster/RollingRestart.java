@@ -35,7 +35,8 @@ public final class RollingRestart {
    */
   public void restartNodes(Membership membership) throws IOException, InterruptedException {
     NodeIdentity.requireSupportedVersion(membership);
-    List<Node> nodes = directory.readDescription().listLocalNodes();
+    // The directory can still list nodes that a recovery or another host's command has removed.
+    List<Node> nodes = directory.readDescription().withoutRemovedNodes(membership).listLocalNodes();
     if (nodes.isEmpty()) {
       throw new IOException(directory.root() + " has no nodes of its own");
     }
