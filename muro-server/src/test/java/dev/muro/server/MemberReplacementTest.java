@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Codec;
+import dev.muro.common.Member;
 import dev.muro.common.Membership;
 import dev.muro.net.operator.Operation;
 import dev.muro.server.membership.ClusterJoin;
@@ -127,6 +128,29 @@ class MemberReplacementTest {
                       MembershipProtocol.READ_TIMEOUT)
                   .running())
           .isTrue();
+    }
+  }
+
+  /** Two of the three members that stay are a majority. */
+  @Test
+  void decommissionEndsAfterACrashThatFollowsItsNodesStop() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4)) {
+      cluster.executeWhenAvailable(0, "CALL muro.pause_allocator()");
+      cluster.stopNode(3);
+      cluster.startNode(3, () -> {});
+      MemberDeparture departure =
+          new MemberDeparture(
+              cluster.openSession(),
+              "s3",
+              progress -> {
+                if (progress.startsWith("waiting until")) {
+                  cluster.stopNode(2);
+                }
+              });
+
+      assertThat(departure.decommissionMembers().listCurrentMembers())
+          .extracting(Member::name)
+          .containsExactly("s0-1", "s1-1", "s2-1");
     }
   }
 

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,9 @@ import java.util.stream.Stream;
  *       thus reached fewer than half of the members, and has discarded its recovery tokens.
  *   <li>The node is marked as removed, which spreads by gossip.
  * </ol>
+ *
+ * <p>A decommission stops its node after step 1. That node has no tokens, so the later steps need
+ * only most of the members that stay.
  */
 public final class MemberDeparture {
   /**
@@ -60,7 +64,12 @@ public final class MemberDeparture {
   private final String target;
   private final List<NodeId> targetIds;
   private final Consumer<String> progressListener;
+
+  /** The nodes that no longer count in a decommission's majorities, since they may have stopped. */
+  private final Set<NodeId> departedNodes = new HashSet<>();
+
   private Membership membership;
+  private boolean isDecommissioning;
   private String reportedProgress = "";
 
   /** Resolves {@code target} in the member record of the running nodes. */
@@ -100,15 +109,7 @@ public final class MemberDeparture {
   private void checkRemoval(List<NodeId> earlierNodes, Set<String> inspectorNames)
       throws IOException {
     Replies<Inspection> inspections = inspectTargets(targetIds, inspectorNames);
-    // Other commands may have changed the members since this one began.
-    session
-        .callAll(inspectorNames, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT)
-        .responses()
-        .values()
-        .stream()
-        .flatMap(node -> Stream.ofNullable(node.membership()))
-        .filter(record -> record.clusterId() == membership.clusterId())
-        .forEach(record -> membership = membership.merge(record));
+    refreshMembership(inspectorNames);
     requireMajority(inspections);
     Optional<String> refusal =
         DepartureRules.findRemovalRefusal(
@@ -116,6 +117,18 @@ public final class MemberDeparture {
     if (refusal.isPresent()) {
       throw new IOException("cannot remove " + target + ": " + refusal.get());
     }
+  }
+
+  /** Other commands may have changed the members since this one began. */
+  private void refreshMembership(Collection<String> memberNames) {
+    session
+        .callAll(memberNames, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT)
+        .responses()
+        .values()
+        .stream()
+        .flatMap(node -> Stream.ofNullable(node.membership()))
+        .filter(record -> record.clusterId() == membership.clusterId())
+        .forEach(record -> membership = membership.merge(record));
   }
 
   /** Returns once {@code nodes} may be revoked, or throws the refusal of {@code check}. */
@@ -147,9 +160,7 @@ public final class MemberDeparture {
             .count();
     int quorum =
         RemovalAgreement.computeQuorum(
-            membership.listCurrentMembers().size(),
-            probe.responses().size(),
-            isFinalized() ? 0 : (int) refusalCount);
+            countMembers(), probe.responses().size(), isFinalized() ? 0 : (int) refusalCount);
     var _ = requireAnswers(probe, quorum);
     return quorum;
   }
@@ -190,19 +201,51 @@ public final class MemberDeparture {
     if (targetIds.isEmpty()) {
       return membership;
     }
-    setDraining(true);
-    Set<String> answeringNames = new LinkedHashSet<>(waitUntilDrained());
+    isDecommissioning = true;
+    if (!targetIds.stream().allMatch(this::isRevoked)) {
+      setDraining(true);
+    }
     // One at a time, since a site can have half of the members.
     for (NodeId node : targetIds) {
+      Set<String> answeringNames = new LinkedHashSet<>(waitUntilDrained());
       answeringNames.remove(membership.getMember(node).name());
-      // No node is retired unless the others can agree on its removal.
-      var _ = requireQuorum(answeringNames);
+      if (!isRevoked(node)) {
+        agreeOnRemoval(
+            List.of(node), answeringNames, earlierNodes -> checkRetirement(node, earlierNodes));
+      }
+      departedNodes.add(node);
       boolean wasRunning = tryRetireNode(node);
       // The drain may have been cancelled since, and the node may have got copies again.
-      agreeOnRemoval(List.of(node), answeringNames, _ -> waitUntilDrained());
+      var _ = waitUntilDrained();
       completeRemoval(List.of(node), wasRunning ? DECOMMISSION_SILENCE : REMOVAL_SILENCE);
     }
     return membership;
+  }
+
+  /** Throws unless most members would run without {@code node} and those of other commands. */
+  private void checkRetirement(NodeId node, List<NodeId> earlierNodes)
+      throws IOException, InterruptedException {
+    Set<String> stayingNames = new LinkedHashSet<>(waitUntilDrained());
+    // An active node of an earlier agreement stays: its command was interrupted or cancelled.
+    List<Member> leavingMembers =
+        Stream.concat(Stream.of(node), earlierNodes.stream())
+            .distinct()
+            .map(membership::getMember)
+            .filter(member -> member.id().equals(node) || member.state() == MemberState.DRAINING)
+            .toList();
+    leavingMembers.forEach(member -> stayingNames.remove(member.name()));
+    if (!isMajority(stayingNames.size())) {
+      throw new IOException(
+          "only %d of the %d members would run without %s; repeat the command when the others run or are removed"
+              .formatted(
+                  stayingNames.size(),
+                  countMembers(),
+                  leavingMembers.stream().map(Member::name).toList()));
+    }
+  }
+
+  private boolean isRevoked(NodeId node) {
+    return membership.getMember(node).state().isRevoked();
   }
 
   /** Starts or cancels the draining of the nodes. */
@@ -220,6 +263,7 @@ public final class MemberDeparture {
   private Set<String> waitUntilDrained() throws IOException, InterruptedException {
     while (true) {
       Replies<Inspection> replies = inspectTargets(targetIds, listAdmittedNames());
+      refreshMembership(replies.responses().keySet());
       requireMajority(replies);
       Collection<Inspection> inspections = replies.responses().values();
       if (DepartureRules.isDrained(targetIds, inspections)) {
@@ -249,7 +293,7 @@ public final class MemberDeparture {
           session.call(name, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT).running();
       if (wasRunning) {
         // The node may not have heard of its drain yet. Its failure shows in the next call.
-        if (!membership.getMember(node).state().isRevoked()) {
+        if (!isRevoked(node)) {
           var _ = storeMembership(List.of(name));
         }
         session.call(name, DepartureProtocol.RETIRE, new NoContent(), WRITE_TIMEOUT);
@@ -268,9 +312,11 @@ public final class MemberDeparture {
     requireMajority(revocations);
     while (true) {
       Replies<Inspection> inspections = inspectTargets(nodes, revocations.responses().keySet());
+      refreshMembership(inspections.responses().keySet());
       requireMajority(inspections);
       long silentCount =
           inspections.responses().values().stream()
+              .filter(inspection -> isCounted(membership.getMember(inspection.node())))
               .filter(
                   inspection -> inspection.targetStates().stream().allMatch(MemberState::isRevoked))
               .filter(inspection -> inspection.silenceNanos() >= requiredSilence.toNanos())
@@ -307,18 +353,33 @@ public final class MemberDeparture {
         .toList();
   }
 
+  /**
+   * Returns whether {@code member} counts in majorities. A dead node's tokens expire by its own
+   * count of the members, so a removal also counts the revoked ones.
+   */
+  private boolean isCounted(Member member) {
+    return isDecommissioning
+        ? !member.state().isRevoked() && !departedNodes.contains(member.id())
+        : member.state() != MemberState.REMOVED;
+  }
+
+  private int countMembers() {
+    return (int) membership.members().stream().filter(this::isCounted).count();
+  }
+
   private boolean isMajority(long memberCount) {
-    return 2 * memberCount > membership.listCurrentMembers().size();
+    return 2 * memberCount > countMembers();
   }
 
   private void requireMajority(Replies<?> replies) throws IOException {
-    if (!isMajority(replies.responses().size())) {
+    long answerCount =
+        membership.members().stream()
+            .filter(member -> isCounted(member) && replies.responses().containsKey(member.name()))
+            .count();
+    if (!isMajority(answerCount)) {
       throw new IOException(
           "most of the %d members must answer, but only %d do; repeat the command when they run, or see 'muro recover'%s"
-              .formatted(
-                  membership.listCurrentMembers().size(),
-                  replies.responses().size(),
-                  replies.formatFailures()));
+              .formatted(countMembers(), answerCount, replies.formatFailures()));
     }
   }
 
