@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterTopology {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Set<NodeId> absentNodes = ConcurrentHashMap.newKeySet();
   private volatile Index index;
 
   /** The lookup tables of one {@link Membership}. Immutable. */
@@ -161,6 +164,24 @@ public final class ClusterTopology {
   /** Returns whether {@code node} counts as a lost disk. Once true, it stays true. */
   public boolean isRemoved(NodeId node) {
     return hasState(node, MemberState.REMOVED);
+  }
+
+  /**
+   * Declares that the data of {@code nodes} was given up when this cluster got its identifier,
+   * during this process. They can return only with an empty disk.
+   */
+  public void markAbsent(Collection<NodeId> nodes) {
+    absentNodes.addAll(nodes);
+  }
+
+  /** Ends {@link #markAbsent} for {@code node}, which may store data from now on. */
+  public void markPresent(NodeId node) {
+    absentNodes.remove(node);
+  }
+
+  /** Returns whether {@code node} is removed or absent, so that no recovery needs its answer. */
+  public boolean isRemovedOrAbsent(NodeId node) {
+    return isRemoved(node) || absentNodes.contains(node);
   }
 
   /** Returns whether {@code node} may get replicas and leaders. */

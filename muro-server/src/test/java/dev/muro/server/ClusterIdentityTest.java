@@ -157,6 +157,25 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void upgradedMajorityServesWithoutItsAbsentNode() throws Exception {
+    ReleasedData.extractArchive("0.3.0", directory);
+    try (TestCluster cluster = new TestCluster(directory, ports)) {
+      cluster.openNodes();
+      cluster.stopNode(1);
+
+      new ClusterCreation(cluster.openSession()).upgradeCluster(List.of("s1"));
+      cluster.getNode(0).start();
+      cluster.getNode(2).start();
+
+      cluster.executeWhenAvailable(
+          0, "CREATE TABLE later (id int)", "INSERT INTO later VALUES (7)");
+      try (Connection connection = cluster.connect(2)) {
+        assertThat(TestCluster.executeSql(connection, "SELECT id FROM later")).containsExactly("7");
+      }
+    }
+  }
+
+  @Test
   void upgradeRefusesDirectoriesThatAnEarlierReleaseHasToldApart() throws Exception {
     ReleasedData.extractArchive("0.4.0", directory);
     ReleasedData.extractArchive("0.3.0", otherDirectory);

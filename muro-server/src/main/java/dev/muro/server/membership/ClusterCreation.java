@@ -13,6 +13,7 @@ import dev.muro.net.operator.OperatorSession;
 import dev.muro.net.operator.OperatorSession.Replies;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.host.lifecycle.InitialLayout;
+import dev.muro.server.membership.MembershipProtocol.AbsentNodes;
 import dev.muro.server.membership.MembershipProtocol.Adoption;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import dev.muro.server.membership.MembershipProtocol.Origin;
@@ -145,6 +146,16 @@ public final class ClusterCreation {
           "the data of the nodes {} is outdated or of another cluster; they quarantine it and catch up",
           unrelatedNames);
     }
+    AbsentNodes absentNodes =
+        new AbsentNodes(
+            membership.clusterId(),
+            membership.members().stream()
+                .filter(member -> !stampedNames.contains(member.name()))
+                .map(Member::id)
+                .toList());
+    session
+        .callAll(stampedNames, MembershipProtocol.SET_ABSENT_NODES, absentNodes, READ_TIMEOUT)
+        .requireAll("the upgrade has not begun");
     session
         .callAll(stampedNames, MembershipProtocol.PREPARE_UPGRADE, new NoContent(), WRITE_TIMEOUT)
         .requireAll("the upgrade has not begun");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Codec;
 import dev.muro.common.Member;
 import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.VersionRange;
 import dev.muro.net.netty.NettyTransport;
@@ -42,6 +43,10 @@ public final class MembershipProtocol {
   static final Operation<NoContent, NoContent> PREPARE_UPGRADE =
       new Operation<>("prepare-upgrade", Codec.of(NoContent.class), Codec.of(NoContent.class));
 
+  /** Precedes {@link #ADOPT} in an upgrade. Only the receiving process keeps it. */
+  static final Operation<AbsentNodes, NoContent> SET_ABSENT_NODES =
+      new Operation<>("set-absent-nodes", Codec.of(AbsentNodes.class), Codec.of(NoContent.class));
+
   static final Operation<Adoption, NoContent> ADOPT =
       new Operation<>("adopt", Codec.of(Adoption.class), Codec.of(NoContent.class));
 
@@ -60,6 +65,9 @@ public final class MembershipProtocol {
    * @param createsGroups whether the cluster is new, so that the node creates the initial groups
    */
   record Adoption(Membership membership, boolean createsGroups) {}
+
+  /** The members whose data the upgrade to {@code clusterId} gives up. */
+  record AbsentNodes(long clusterId, List<NodeId> nodes) {}
 
   private MembershipProtocol() {}
 

@@ -14,6 +14,7 @@ import dev.muro.net.operator.OperatorService;
 import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
+import dev.muro.server.membership.MembershipProtocol.AbsentNodes;
 import dev.muro.server.membership.MembershipProtocol.Adoption;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import dev.muro.server.membership.MembershipProtocol.Origin;
@@ -55,6 +56,9 @@ public final class MembershipService implements AutoCloseable {
   /** Set only by {@code cluster init}, and never stored, so a restart creates no group. */
   private boolean createsGroups;
 
+  /** Set only by {@code cluster upgrade}, and never stored, since the nodes may catch up later. */
+  private volatile @Nullable AbsentNodes absentNodes;
+
   /**
    * Registers the operations of {@link MembershipProtocol} with {@code operators}.
    *
@@ -80,6 +84,12 @@ public final class MembershipService implements AutoCloseable {
     new UpgradeHandler(identity, new DataDirectory(Path.of(config.dataDirectory())))
         .registerOperations(operators);
     operators.register(
+        MembershipProtocol.SET_ABSENT_NODES,
+        request -> {
+          absentNodes = request;
+          return new NoContent();
+        });
+    operators.register(
         MembershipProtocol.ADOPT, adoption -> changeIdentity(() -> adoptCluster(adoption)));
   }
 
@@ -93,6 +103,10 @@ public final class MembershipService implements AutoCloseable {
   /** Starts to store the changes of the topology of {@code node}, and registers its address. */
   public synchronized void attachServices(RunningNode node) {
     runningNode = node;
+    AbsentNodes absent = absentNodes;
+    if (absent != null && absent.clusterId() == node.topology().getMembership().clusterId()) {
+      node.topology().markAbsent(absent.nodes());
+    }
     node.topology().addListener(() -> cacheMembership(node.topology().getMembership()));
     // The Raft log may have had a newer record.
     cacheMembership(node.topology().getMembership());

@@ -126,6 +126,7 @@ public final class MoveWitnesses {
         context.topology().getNodeIds().stream()
             .filter(
                 node -> !node.equals(context.self()) && !context.directory().hasFetchedFrom(node))
+            .filter(node -> !context.topology().isRemovedOrAbsent(node))
             .toList();
     silent.forEach(context.directory()::refreshFrom);
     return !replica.getDescriptor().provisional()
