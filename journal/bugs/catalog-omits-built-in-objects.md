@@ -7,7 +7,7 @@
   `BuiltInRows` adds the system's relations with their columns, the scalar functions and the default operator classes.
 - **Cost:** About 40 bytes in the catalog per object. A query of the system catalog reads some hundred more rows.
 - **Second fix:** `built-in-functions.txt` lists the aggregates, window and set-returning functions and those of the system catalog, for `pg_proc` and `pg_aggregate`. Extensions' functions and operator classes are their members in `pg_depend`.
-  The system's relations have row types and view definitions, and include `pg_locks` and `pg_stat_activity`. They have no indexes, so none is listed.
+  The system's relations have row types and view definitions, and include `pg_locks` and `pg_stat_activity`. `system-indexes.txt` lists PostgreSQL's indexes over the columns that they have.
 - **The same kind:** `IndexRows` describes an index as it was declared: its method, classes, `INCLUDE` columns, order of nulls and column names, and a GIN index's keys instead of an internal call.
   After a repeated key, the definition gave later keys the wrong class and order. A row type was no `regtype` unless a user's type existed, and a composite type no `regclass` (the tester of clients).
 - **Its cost:** A cast of a computed value to `regtype` always runs at the gateway, as it did once a user's type existed.

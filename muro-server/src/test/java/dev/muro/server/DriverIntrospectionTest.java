@@ -23,7 +23,7 @@ class DriverIntrospectionTest extends ClusterTestBase {
                 "CREATE TABLE items (a int, b int, PRIMARY KEY (a, b))",
                 "SELECT set_config('jit', 'off', false)",
                 "SELECT FROM pg_range, pg_opclass, pg_collation c WHERE pg_collation_is_visible(c.oid)",
-                "SELECT unnest(indkey), unnest(indclass) IS NULL, spcname FROM pg_index, pg_tablespace WHERE oid = 1663 ORDER BY 1"))
+                "SELECT unnest(indkey), unnest(indclass) IS NULL, spcname FROM pg_index, pg_tablespace WHERE oid = 1663 AND indrelid = 'items'::regclass ORDER BY 1"))
         .containsExactly("1|f|pg_default", "2|f|pg_default");
   }
 }

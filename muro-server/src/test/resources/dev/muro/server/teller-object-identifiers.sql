@@ -72,6 +72,13 @@ SELECT pg_typeof(1::cents)::text, pg_typeof(NULL::pair[])::text, pg_typeof(NULL:
 CREATE FUNCTION list_types(p pair) RETURNS text LANGUAGE plpgsql AS 'DECLARE c crates%ROWTYPE; v pair; r record; BEGIN SELECT 1 a INTO r; RETURN concat_ws('','', pg_typeof(p), pg_typeof(c), pg_typeof(v), pg_typeof(r)); END'
 SELECT list_types(NULL)
 RESET search_path
+SELECT count(*) FROM pg_class WHERE relname = 'pg_class_oid_index'
+SELECT count(*) FROM pg_opclass WHERE opcname = 'text_pattern_ops'
+SELECT indexrelid, indexrelid::regclass::text, indisprimary, indisunique, pg_get_indexdef(indexrelid), pg_get_constraintdef(c.oid) FROM pg_index LEFT JOIN pg_constraint c ON conindid = indexrelid WHERE indrelid IN ('pg_enum'::regclass, 'pg_namespace'::regclass)
+SELECT count(*) = count(DISTINCT oid), count(*) = count(DISTINCT (relname, relnamespace)) FROM pg_class
+SELECT count(*) = count(DISTINCT oid), count(*) = count(DISTINCT (typname, typnamespace)) FROM pg_type
+SELECT count(*) = count(DISTINCT oid), count(*) = count(DISTINCT (proname, proargtypes::text, pronamespace)) FROM pg_proc
+SELECT count(*) = count(DISTINCT oid), count(*) = count(DISTINCT (opcmethod, opcname)) FROM pg_opclass
 # An index is described as it was declared.
 CREATE EXTENSION pg_trgm
 CREATE TABLE vault.notes (id int, body text, tags int[], data jsonb, code varchar)

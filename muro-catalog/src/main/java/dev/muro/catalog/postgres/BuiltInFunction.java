@@ -1,15 +1,9 @@
 package dev.muro.catalog.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.function.FunctionDefinition;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -97,16 +91,9 @@ record BuiltInFunction(
    * Returns the aggregates, window and set-returning functions, and those of the system catalog.
    */
   static List<BuiltInFunction> readUnregistered() {
-    try (InputStream input =
-        requireNonNull(BuiltInFunction.class.getResourceAsStream("built-in-functions.txt"))) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-          .flatMap(BuiltInFunction::parseLine)
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return BuiltInRows.readLines("built-in-functions.txt").stream()
+        .flatMap(BuiltInFunction::parseLine)
+        .toList();
   }
 
   private static Stream<BuiltInFunction> parseLine(String line) {

@@ -1,11 +1,17 @@
 package dev.muro.catalog.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.SystemRelations;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -22,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BuiltInRows {
   private static final long FIRST_FUNCTION_OID = 7000;
+  private static final long FIRST_CONSTRAINT_OID = 10_800;
   private static final long FIRST_ROW_TYPE_OID = 11_000;
   private static final long FIRST_RELATION_OID = 12_000;
   static final long SUPERUSER_OID = 10;
@@ -43,6 +50,23 @@ public final class BuiltInRows {
 
   private static final List<String> RELATION_NAMES = SystemRelations.listQualifiedNames();
 
+  /** {@code kindCode} is the {@code contype} of its constraint, or n if it is not unique. */
+  private record Index(
+      long oid, String name, String kindCode, String tableName, List<String> columnNames) {}
+
+  private static final List<Index> INDEXES =
+      readLines("system-indexes.txt").stream()
+          .map(line -> List.of(line.split(" ", -1)))
+          .map(
+              words ->
+                  new Index(
+                      Long.parseLong(words.get(0)),
+                      words.get(1),
+                      words.get(2),
+                      words.get(3),
+                      words.subList(4, words.size())))
+          .toList();
+
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
 
   /**
@@ -55,6 +79,11 @@ public final class BuiltInRows {
   /** Creates the rows for the system's relations, by qualified name. */
   public BuiltInRows(SortedMap<String, Relation> relations) {
     relations.forEach(this::addRelation);
+    INDEXES.forEach(
+        index ->
+            addIndex(
+                index,
+                requireNonNull(relations.get(SearchPath.SYSTEM_SCHEMA + "." + index.tableName()))));
     List<BuiltInFunction> functions =
         Stream.concat(
                 FunctionRegistry.listFunctions().stream()
@@ -92,6 +121,7 @@ public final class BuiltInRows {
 
   static boolean isRelationOid(long oid) {
     return CatalogRows.SYSTEM_RELATION_OIDS.containsValue(oid)
+        || INDEXES.stream().anyMatch(index -> index.oid() == oid)
         || (oid >= FIRST_RELATION_OID && oid < FIRST_RELATION_OID + RELATION_NAMES.size());
   }
 
@@ -130,7 +160,7 @@ public final class BuiltInRows {
         typeOid,
         columns.size(),
         0,
-        false,
+        INDEXES.stream().anyMatch(index -> index.tableName().equals(name)),
         false,
         isView && relation.query() != null ? " " + relation.query() + ";" : null,
         SUPERUSER_OID,
@@ -138,6 +168,72 @@ public final class BuiltInRows {
         isView ? 0 : CatalogRows.HEAP_METHOD_OID);
     addType(schema, typeOid, name, "C", 0, typeOid + 1, oid);
     addType(schema, typeOid + 1, "_" + name, "A", typeOid, 0, 0);
+    addColumns(oid, columns);
+  }
+
+  private void addIndex(Index index, Relation table) {
+    List<String> names = table.columns().stream().map(RowType.Field::name).toList();
+    List<RowType.Field> keys =
+        index.columnNames().stream().map(name -> table.columns().get(names.indexOf(name))).toList();
+    SqlArray numbers = CatalogRows.toArray(index.columnNames(), name -> names.indexOf(name) + 1L);
+    long tableOid = getRelationOid(SearchPath.SYSTEM_SCHEMA + "." + index.tableName());
+    boolean isUnique = !index.kindCode().equals("n");
+    boolean isPrimary = index.kindCode().equals("p");
+    String keyList = "(" + String.join(", ", index.columnNames()) + ")";
+    addSchemaRow(
+        SearchPath.SYSTEM_SCHEMA,
+        BaseTable.RELATIONS,
+        index.oid(),
+        index.name(),
+        "i",
+        0,
+        keys.size(),
+        0,
+        false,
+        false,
+        "CREATE %sINDEX %s ON pg_catalog.%s USING btree %s"
+            .formatted(isUnique ? "UNIQUE " : "", index.name(), index.tableName(), keyList),
+        SUPERUSER_OID,
+        null,
+        OperatorClass.getMethodOid("btree"));
+    addColumns(index.oid(), keys);
+    addRow(
+        BaseTable.INDEXES,
+        index.oid(),
+        tableOid,
+        isUnique,
+        isPrimary,
+        numbers,
+        CatalogRows.toArray(keys, _ -> 0L),
+        null,
+        null,
+        true,
+        CatalogRows.toArray(
+            keys, key -> OperatorClass.ofKey("btree", key.type().kind(), "").getOid()),
+        SqlArray.of(index.columnNames()));
+    if (isUnique) {
+      addRow(
+          BaseTable.CONSTRAINTS,
+          FIRST_CONSTRAINT_OID + INDEXES.indexOf(index),
+          index.name(),
+          index.kindCode(),
+          tableOid,
+          numbers,
+          (isPrimary ? "PRIMARY KEY " : "UNIQUE ") + keyList,
+          index.oid(),
+          0,
+          null,
+          " ",
+          " ",
+          null,
+          false,
+          false,
+          true,
+          0);
+    }
+  }
+
+  private void addColumns(long oid, List<RowType.Field> columns) {
     for (int index = 0; index < columns.size(); index++) {
       SqlType type = columns.get(index).type();
       addRow(
@@ -198,5 +294,17 @@ public final class BuiltInRows {
     List<@Nullable Object> row = new ArrayList<>(Arrays.asList(values));
     row.replaceAll(value -> value instanceof Integer number ? (Object) number.longValue() : value);
     rows.computeIfAbsent(table, _ -> new ArrayList<>()).add(SqlArray.of(row));
+  }
+
+  /** Returns the lines of the resource {@code name}, without comments and empty ones. */
+  static List<String> readLines(String name) {
+    try (InputStream input = requireNonNull(BuiltInRows.class.getResourceAsStream(name), name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -291,11 +291,12 @@ public record Definitions(Catalog catalog, SearchPath path) {
   /** Returns the operator class and the order that follow each of {@link #listKeyValues}. */
   static List<String> listKeyClauses(TableDescriptor table, IndexDescriptor index) {
     IndexOptions options = index.options();
-    return options == null
+    // An earlier release kept the clause of a repeated key, which shifts those of the later keys.
+    return options == null || options.keyClauses().size() != listKeyValues(table, index).size()
         ? listDeclaredKeys(table, index).stream()
             .map(column -> isDescending(index, column) ? " DESC" : "")
             .toList()
-        : options.keyClauses().subList(0, listKeyValues(table, index).size());
+        : options.keyClauses();
   }
 
   String formatIndex(TableDescriptor table, IndexDescriptor index) {

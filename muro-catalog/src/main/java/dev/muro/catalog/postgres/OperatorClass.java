@@ -30,6 +30,7 @@ record OperatorClass(String method, String name, boolean isDefault) {
         }
       }
       Stream.of("varchar_ops", "text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops")
+          .filter(_ -> !method.equals("brin"))
           .forEach(name -> classes.add(new OperatorClass(method, name, false)));
     }
     classes.add(getDefault("gin", TypeKind.JSONB));
@@ -43,7 +44,9 @@ record OperatorClass(String method, String name, boolean isDefault) {
   /** Returns the class of a key of {@code kind} that has {@code keyClause} in its definition. */
   static OperatorClass ofKey(String method, TypeKind kind, String keyClause) {
     Matcher name = CLASS_NAME.matcher(keyClause);
-    return name.find() ? new OperatorClass(method, name.group(), false) : getDefault(method, kind);
+    return name.find() && !method.equals("brin")
+        ? new OperatorClass(method, name.group(), false)
+        : getDefault(method, kind);
   }
 
   private static OperatorClass getDefault(String method, TypeKind kind) {
