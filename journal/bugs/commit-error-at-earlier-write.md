@@ -7,7 +7,7 @@
   replay waits for the lock again, beyond the client's `lock_timeout`. It would likewise break the 5 s of 57P03, and cannot follow 40003.
 - **Fix of 55P03:** deferred writes wait for only a tenth of `lock_timeout`, and at most 0.5 s. The batch is then replayed without deferral (`DeferredLockWaits`).
 - **Cost:** the timeout is that much later, and a batch that waits that long makes one round trip per write.
-- **Fix of `statement_timeout`:** the same replay, but only for the last half of the timeout, at most 3 s, and under the running deadline. An early one would make all writers of a backlogged row
-  hold their locks for further round trips. A batch that gets its lock in that time must repeat its statements within it.
-- **Still open:** a cancel request, 57P03 and 40003. They come without warning, and the earlier tags are not known by then: a replay would delay the first two beyond their limits, and could apply the third twice.
-- **Test:** `OpenSessionBugsTest.timeoutOfDeferredWriteArrivesAtThatWrite` and `statementTimeoutOfDeferredWriteArrivesAtThatWrite`. `cancellationOfDeferredWriteArrivesAtThatWrite` is an expected failure.
+- **Failed attempt for `statement_timeout`** (ee57637e, reverted): the same replay for the last half of the timeout, under the running deadline. The test passed, but the tester of the changes found two worse bugs.
+  A batch of 60 distant increments got its lock in time, and then timed out in its replay. And a handler caught the shortened wait for an advisory lock as 55P03, so its batch committed without that lock.
+- **Still open:** 57014, 57P03 and 40003. The last two cannot be replayed.
+- **Test:** `OpenSessionBugsTest.timeoutOfDeferredWriteArrivesAtThatWrite`. `statementTimeoutOfDeferredWriteArrivesAtThatWrite` is an expected failure.

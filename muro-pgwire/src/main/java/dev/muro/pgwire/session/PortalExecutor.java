@@ -110,10 +110,6 @@ final class PortalExecutor {
     timer.startStatement(transactions.getState().settings().getStatementTimeoutMillis());
   }
 
-  StatementTimer getTimer() {
-    return timer;
-  }
-
   /** Ends the deadline of the last statement. */
   void endStatement() {
     timer.endStatement();

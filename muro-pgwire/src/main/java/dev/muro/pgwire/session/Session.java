@@ -249,7 +249,6 @@ public final class Session {
     isSkippingUntilSync = false;
     isEngineStep = false;
     executor.flushIfFull();
-    executor.getTimer().startStep(batch.getPosition());
     transactions.startStep();
     int outputBytes = writer.getBufferedBytes();
     try {
@@ -303,7 +302,7 @@ public final class Session {
         transactions.handleFailure(
             isCancelled
                 ? Objects.requireNonNull(cancellationCause)
-                : DeferredLockWaits.translateError(transactions, executor.getTimer(), failure),
+                : DeferredLockWaits.translateError(transactions, failure),
             !mayBeRefusedSavepoint(error));
     if (reported == null) {
       return;

@@ -3,9 +3,8 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Cancellation;
-import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,16 +17,10 @@ final class StatementTimer {
   private final Cancellation cancellation;
 
   /** The expiry of the running statement. */
-  private @Nullable ScheduledFuture<?> expiry;
+  private @Nullable Future<?> expiry;
 
   /** Whether the deadline has started at a Parse or Bind whose Execute is still to come. */
   private boolean awaitsExecution;
-
-  /** The position of the running step in its batch. */
-  private int stepPosition;
-
-  /** The steps before this position are replayed, and share the present deadline. */
-  private int replayEndPosition;
 
   private long statementNumber;
   private @Nullable MuroException timeoutError;
@@ -42,7 +35,7 @@ final class StatementTimer {
    * Further calls have no effect until {@link #recordLastMessage}.
    */
   void startStatement(int timeoutMillis) {
-    if (awaitsExecution || stepPosition < replayEndPosition) {
+    if (awaitsExecution) {
       return;
     }
     endStatement();
@@ -59,21 +52,9 @@ final class StatementTimer {
     awaitsExecution = false;
   }
 
-  void startStep(int position) {
-    stepPosition = position;
-  }
-
-  /** Keeps a deadline within {@code margin} for a replay up to the running step. */
-  void keepDeadline(Duration margin) {
-    if (expiry != null && expiry.getDelay(TimeUnit.NANOSECONDS) <= margin.toNanos()) {
-      replayEndPosition = stepPosition + 1;
-    }
-  }
-
   /** Ends the deadline. An expiry that came too late for its statement affects no other. */
   void endStatement() {
     awaitsExecution = false;
-    replayEndPosition = 0;
     if (expiry == null) {
       return;
     }
