@@ -33,7 +33,7 @@ final class DeltaColumns {
 
   /** Returns a reader for {@code plan} that holds up no delta on the columns that it ignores. */
   KvReader createReader(StatementPlan plan, KvTransaction transaction) {
-    if (plan.needsTransaction()) {
+    if (plan.needsTransaction() || plan.sharesLocks()) {
       return transaction;
     }
     Map<Integer, BitSet> guarded = new HashMap<>(2);

@@ -110,7 +110,7 @@ public final class StatementPlan {
     }
     this.snapshotSpans = addKeySpaces(effects.stableReadSpans(), keySpaceIds);
     this.readSpans = addKeySpaces(effects.readSpans(), keySpaceIds);
-    this.columnLocks = chooseColumnLocks(effects, modifier, steps != null);
+    this.columnLocks = chooseColumnLocks(effects, listModifiers());
     this.readProgram =
         output == Output.ROWS
                 && physical.isShort()
@@ -131,18 +131,20 @@ public final class StatementPlan {
   }
 
   private static ColumnLocks chooseColumnLocks(
-      FunctionEffects effects, @Nullable RowModifier modifier, boolean hasSteps) {
+      FunctionEffects effects, List<RowModifier> modifiers) {
     if (effects.hasLockingClause() || effects.sharesLocks()) {
       return effects.sharesOnlyKeys()
           ? new ColumnLocks(ColumnLocks.SharedScope.KEY_SHARE, Map.of())
           : ColumnLocks.WHOLE_ROWS;
     }
-    if (modifier == null || hasSteps) {
-      return hasSteps ? ColumnLocks.PROJECTIONS : ColumnLocks.WHOLE_ROWS;
+    Map<Integer, Long> assignedFields = new TreeMap<>();
+    for (RowModifier each : modifiers) {
+      assignedFields.merge(
+          each.getTable().id(), each.getAssignedFields(), (left, right) -> left | right);
     }
-    return new ColumnLocks(
-        ColumnLocks.SharedScope.PROJECTION,
-        Map.of(modifier.getTable().id(), modifier.getAssignedFields()));
+    return modifiers.isEmpty()
+        ? ColumnLocks.WHOLE_ROWS
+        : new ColumnLocks(ColumnLocks.SharedScope.PROJECTION, assignedFields);
   }
 
   ColumnLocks getColumnLocks() {

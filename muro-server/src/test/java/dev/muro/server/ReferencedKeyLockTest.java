@@ -53,12 +53,51 @@ class ReferencedKeyLockTest extends ClusterTestBase {
   }
 
   @Test
+  void keyShareWaitsForNoOtherFormOfSuchAnUpdate() throws SQLException {
+    // The node then reads the other columns of that table under a guard.
+    executeSql("SET lock_timeout = '5s'", BALANCE_UPDATES.getFirst());
+    try (Connection other = cluster.connect(0)) {
+      for (String update :
+          List.of(
+              "SELECT FROM wallets WHERE id = 1 FOR SHARE",
+              "INSERT INTO wallets VALUES (1, 7, 5) ON CONFLICT (id) DO UPDATE SET balance = 5",
+              "MERGE INTO wallets USING (VALUES (1)) s (k) ON id = k WHEN MATCHED THEN UPDATE SET balance = 5",
+              "WITH u AS (UPDATE wallets SET balance = 5 RETURNING id) TABLE u")) {
+        TestCluster.executeSql(other, "BEGIN", update);
+        assertThat(executeSql("SELECT id FROM wallets WHERE id = 1 FOR KEY SHARE"))
+            .as(update)
+            .containsExactly("1");
+        TestCluster.executeSql(other, "ROLLBACK");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FOR UPDATE, FOR KEY SHARE, UPDATE wallets SET balance = 5",
+    "FOR SHARE, FOR KEY SHARE, UPDATE wallets SET balance = 5",
+    "FOR UPDATE, FOR SHARE, TABLE wallets FOR SHARE"
+  })
+  void outerClauseKeepsTheStrongerLockOfItsSubquery(String inner, String outer, String blocked)
+      throws SQLException {
+    try (Connection other = cluster.connect(0)) {
+      TestCluster.executeSql(
+          other, "BEGIN", "SELECT * FROM (SELECT id FROM wallets " + inner + ") w " + outer);
+      executeSql("SET lock_timeout = '100ms'");
+      assertSqlState("55P03", blocked);
+    }
+  }
+
+  @Test
   void keyShareWaitsForARemovalOfItsKey() throws SQLException {
     executeSql("SET lock_timeout = '100ms'");
     try (Connection other = cluster.connect(0)) {
       for (String removal :
           List.of(
-              "DELETE FROM wallets", "UPDATE wallets SET number = 8", "TABLE wallets FOR UPDATE")) {
+              "DELETE FROM wallets",
+              "MERGE INTO wallets USING (VALUES (1)) s (k) ON id = k WHEN MATCHED THEN DELETE",
+              "UPDATE wallets SET number = 8",
+              "TABLE wallets FOR UPDATE")) {
         TestCluster.executeSql(other, "BEGIN", removal);
         assertSqlState("55P03", "SELECT FROM wallets WHERE id = 1 FOR KEY SHARE");
         TestCluster.executeSql(other, "ROLLBACK");

@@ -55,6 +55,7 @@ public final class RowModifier {
   private final ParameterCasts parameterCasts;
   private final boolean mayRepeatRows;
   private final boolean changesPrimaryKey;
+  private final boolean deletesRows;
   private final boolean ignoresOldValues;
   private final boolean hasSideEffects;
   private final SequenceDemand sequenceDemand;
@@ -116,6 +117,8 @@ public final class RowModifier {
         modification instanceof BoundStatement.Merge bound
             ? new MergeResolver(bound, assignedValues)
             : null;
+    this.deletesRows =
+        actions.stream().anyMatch(each -> each.event() == TriggerDescriptor.Event.DELETE);
     this.changesPrimaryKey =
         mayChangeAnyColumn()
             || Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains)
@@ -220,7 +223,7 @@ public final class RowModifier {
 
   /** Returns a {@link FieldLock} mask of the columns that it changes in the rows that it locks. */
   public long getAssignedFields() {
-    return kind != Kind.UPDATE || changesPrimaryKey
+    return deletesRows || changesPrimaryKey
         ? FieldLock.ALL_FIELDS
         : Arrays.stream(assignedColumns)
             .mapToLong(FieldLock::toMask)

@@ -41,7 +41,23 @@ public record Query(
    * @param tables the names after OF; empty means every table in FROM
    */
   public record Locking(
-      boolean exclusive, boolean sharesKey, List<String> tables, LockWaitPolicy waitPolicy) {}
+      boolean exclusive, boolean sharesKey, List<String> tables, LockWaitPolicy waitPolicy) {
+    /** Returns the stronger of this clause and that of its subquery, {@code inner}. */
+    public Locking combineWith(@Nullable Locking inner) {
+      if (inner == null) {
+        return this;
+      }
+      boolean keepsPolicy =
+          !inner.tables.isEmpty()
+              || inner.waitPolicy == LockWaitPolicy.WAIT
+              || waitPolicy == LockWaitPolicy.NOWAIT;
+      return new Locking(
+          exclusive || inner.exclusive,
+          sharesKey && inner.sharesKey,
+          tables,
+          keepsPolicy ? waitPolicy : inner.waitPolicy);
+    }
+  }
 
   /** The part of a query that produces rows. */
   public sealed interface Body {}

@@ -308,6 +308,7 @@ public final class FromBinder {
     Query query = item.query();
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
+      lock = lock.combineWith(query.locking());
       // The join would take a row that its subquery has skipped for a missing one.
       LockWaitPolicy waitPolicy =
           isNullable && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED
