@@ -20,7 +20,7 @@
 | The votes, applied once the prepare is replicated | 100 |
 | Applied at once, and waiters keep their positions | All, after 19 s. Each holds the lock for 101 or 161 ms, by its payee's site. |
 
-## Why seeds of `chainedPreparesSurviveFaults` failed before that
+## Why seeds of `chainedPreparesSurviveFaults` fail
 
 The scenario offers 42 transfers a second on one row, and its random layout changes can leave that row 80 ms from the clients. Even one round trip
 under the lock would allow only 12 a second.
@@ -38,5 +38,7 @@ under the lock would allow only 12 a second.
 | Only a row with half of its leader's waiters counts as contended | 196, 280 and 8100032 still fail, the first two with 137 and 157 commits instead of 152 and 146 |
 | That, and no wound for 300 ms | Worse: 96 and 91 commits, and seeds 36 and 9400232 fail too |
 
-None was kept. The failures follow from a seed's faults and moves, and depend little on the messages. Seeds 1 and 2, which `bin/test` runs, passed on
+The fix above hardly concerns its chained locks: after it, one of 12 new seeds missed the floor (7100004, with 182 commits).
+
+None of the attempts in the table was kept. The failures follow from a seed's faults and moves, and depend little on the messages. Seeds 1 and 2, which `bin/test` runs, passed on
 all of 30 other traces, with at least 813 commits against the floor of 200.

@@ -1,10 +1,13 @@
-# A schema change does not wait for explicit locks, and an advisory wait can count as a deadlock (open)
+# A schema change does not wait for explicit locks, and an advisory wait can count as a deadlock
 
 - **Found by:** the tester of [explicit locks](explicit-locks-are-lost.md).
 
-| Symptom | Cause | Not attempted |
+| Symptom | Cause | Fix |
 |---|---|---|
-| `TRUNCATE` passes a `LOCK` or `FOR UPDATE`, whose holder then gets 40001. PostgreSQL makes it wait. | It fences the old keys without locking them. | It could lock the table first. It holds the catalog's lock meanwhile, so all schema changes would wait too. |
-| A transaction that waits 1 s for an advisory lock gets 40001 if another waits for its explicit locks, even without a cycle. | Deadlock probes follow only the leaders' lock tables. | A probe would have to pass through the advisory queues, which name sessions. |
+| `TRUNCATE`, `DROP` or `ALTER` passed a `LOCK` or `FOR UPDATE`, whose holder then got 40001. PostgreSQL makes it wait. | It fenced the old keys without locking them. | It takes an exclusion, which waits only for explicit locks and blocks only new ones. That precedes the catalog's lock, so other tables' changes go on. The commit repeats it, since an older transaction can wound it. |
+| A transaction that waited 1 s for an advisory lock got 40001 if another waited for its explicit locks, even without a cycle. | Deadlock probes follow only the leaders' lock tables. | Such a waiter searches the graph of `pg_blocking_pids`, which has both kinds of wait, once a second. |
+| After a deferred write, a handler caught 55P03 from an advisory wait after a tenth of `lock_timeout`. | Only the session turned that early timeout into a replay. | The advisory wait does so itself. |
 
-- **Test:** `ExplicitLockTest.truncationWaitsForATableLock`.
+- **Limit:** An online rewrite waits for the holders at its start. Those that lock during it, or during one of the allocator's, get the 10 s of any open transaction, so that they cannot stall it.
+- **Cost:** One round to the table's leaders for each change, and one for the commit, from protocol 9 on.
+- **Tests:** `ExplicitLockTest.schemaChangeWaitsForAnExplicitLock` and the two after it, `advisoryWaiterKeepsAnAwaitedLockOutsideACycle` and `handlerCatchesNoShortenedAdvisoryWait`.

@@ -48,6 +48,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -80,7 +81,7 @@ final class InMemoryEngine implements Engine {
   public AdvisoryLockHolder createLockHolder(int processId, Runnable lossListener) {
     return new AdvisoryLockHolder() {
       @Override
-      public boolean acquireLock(AdvisoryLock lock, boolean mayWait, Runnable longWaitListener) {
+      public boolean acquireLock(AdvisoryLock lock, boolean mayWait, IntConsumer longWaitListener) {
         return lockCalls.add("acquire");
       }
 

@@ -1,9 +1,9 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.server.differential.SqlClient;
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -147,29 +147,63 @@ class ExplicitLockTest extends ClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT 1", "COMMIT"})
-  void readOnlyHolderIsToldOfATruncation(String nextStatement) throws SQLException {
-    executeSql("BEGIN READ ONLY", "LOCK jobs IN SHARE MODE");
-    cluster.executeWhenAvailable(3, "TRUNCATE jobs");
-    assertSqlState("40001", nextStatement);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"LOCK jobs IN SHARE MODE", "SELECT FROM jobs WHERE id = 1 FOR UPDATE"})
-  void commitOfAHolderFailsAfterATruncation(String lock) throws SQLException {
-    executeSql("BEGIN", lock);
-    cluster.executeWhenAvailable(3, "TRUNCATE jobs");
-    assertSqlState("40001", "COMMIT");
+  @ValueSource(
+      strings = {
+        "BEGIN READ ONLY; LOCK jobs IN SHARE MODE",
+        "BEGIN; LOCK jobs IN SHARE MODE",
+        "BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE"
+      })
+  void schemaChangeWaitsForAnExplicitLock(String lock) throws SQLException {
+    executeOther(lock);
+    executeSql("SET lock_timeout = '100ms'");
+    for (String change :
+        List.of(
+            "TRUNCATE jobs",
+            "DROP TABLE jobs",
+            "ALTER TABLE jobs ADD note text",
+            "CREATE INDEX ON jobs (run_count)",
+            "DO $$ BEGIN ALTER TABLE jobs ALTER run_count TYPE bigint; END $$")) {
+      assertSqlState("55P03", change);
+    }
+    assertThat(executeOther("SELECT count(*) FROM jobs")).containsExactly("200");
+    executeOther("COMMIT");
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "schema-change-ignores-explicit-locks",
-      message = "Expecting code to raise")
-  void truncationWaitsForATableLock() throws SQLException {
-    executeOther("BEGIN", "LOCK jobs IN SHARE MODE");
-    executeSql("SET lock_timeout = '200ms'");
-    assertSqlState("55P03", "TRUNCATE jobs");
+  void waitingTruncationBlocksOnlyNewLocksOfItsTable() throws Exception {
+    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+    Future<List<String>> truncation = executor.submit(() -> executeOther("TRUNCATE jobs"));
+    try (Connection third = cluster.connect(2)) {
+      String waiters = "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+      while (TestCluster.executeSql(third, waiters).isEmpty()) {
+        Thread.sleep(20);
+      }
+      TestCluster.executeSql(
+          third, "CREATE TABLE unrelated (id int)", "UPDATE jobs SET run_count = 1 WHERE id = 3");
+      assertThat(
+              TestCluster.executeSql(
+                  third, "BEGIN", "SELECT id FROM jobs WHERE id = 2 FOR UPDATE SKIP LOCKED"))
+          .isEmpty();
+      TestCluster.executeSql(third, "ROLLBACK");
+    }
+
+    executeSql(
+        "SELECT FROM jobs WHERE id = 2 FOR UPDATE", "DELETE FROM jobs WHERE id = 1", "COMMIT");
+
+    truncation.get();
+    assertThat(executeSql("SELECT count(*) FROM jobs")).containsExactly("0");
+  }
+
+  @Test
+  void commitOfATruncationWaitsForTheLockOfAnOlderTransaction() throws SQLException {
+    executeSql("CREATE TABLE visits (id int)", "BEGIN", "DELETE FROM visits");
+    executeOther("SET lock_timeout = '2s'", "BEGIN", "TRUNCATE jobs");
+    executeSql("SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+
+    assertThatThrownBy(() -> executeOther("COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+
+    executeSql("COMMIT");
   }
 
   @Test
@@ -339,6 +373,44 @@ class ExplicitLockTest extends ClusterTestBase {
         executor.submit(() -> executeOther("SELECT id FROM jobs WHERE id = 1 FOR UPDATE"));
     assertSqlState("40001", "SELECT pg_advisory_xact_lock(1)");
     assertThat(locker.get()).containsExactly("1");
+  }
+
+  @Test
+  void advisoryWaiterKeepsAnAwaitedLockOutsideACycle() throws Exception {
+    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE", "SAVEPOINT s");
+    try (Connection holder = cluster.connect(2)) {
+      TestCluster.executeSql(holder, "SELECT pg_advisory_lock(1)");
+      Future<List<String>> locker =
+          executor.submit(() -> executeOther("SELECT id FROM jobs WHERE id = 1 FOR UPDATE"));
+      executeSql("SET lock_timeout = '2500ms'");
+
+      assertSqlState("55P03", "SELECT pg_advisory_xact_lock(1)");
+
+      executeSql("ROLLBACK TO s", "COMMIT");
+      assertThat(locker.get()).containsExactly("1");
+      TestCluster.executeSql(holder, "SELECT pg_advisory_unlock(1)");
+    }
+  }
+
+  @Test
+  void handlerCatchesNoShortenedAdvisoryWait() throws Exception {
+    executeSql(
+        "CREATE FUNCTION acquire_lock() RETURNS text LANGUAGE plpgsql AS $$ BEGIN"
+            + " PERFORM pg_advisory_xact_lock(1); RETURN 'locked';"
+            + " EXCEPTION WHEN OTHERS THEN RETURN SQLSTATE; END $$");
+    executeOther("SELECT pg_advisory_lock(1)");
+    try (SqlClient client = cluster.connectClient(0)) {
+      client.runRequest("SET lock_timeout = '60s'");
+      Future<String> result =
+          executor.submit(
+              () -> client.runRequest("INSERT INTO jobs VALUES (201, 0); SELECT acquire_lock()"));
+
+      // Outlasts the 0.5 s that a batch with deferred writes waits at first.
+      Thread.sleep(1200);
+      executeOther("SELECT pg_advisory_unlock(1)");
+
+      assertThat(result.get()).contains("locked");
+    }
   }
 
   @Test

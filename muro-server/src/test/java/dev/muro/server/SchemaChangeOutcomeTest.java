@@ -226,8 +226,13 @@ class SchemaChangeOutcomeTest {
     return change;
   }
 
+  /** Takes an ordinary lock. An explicit one would keep the change from starting. */
   private static void beginLocking(Connection connection, String table) throws SQLException {
-    executeSql(connection, "BEGIN", "SELECT FROM " + table + " WHERE id = 0 FOR SHARE");
+    executeSql(
+        connection,
+        "BEGIN",
+        "DELETE FROM " + table + " WHERE false",
+        "SELECT FROM " + table + " WHERE id = 0");
   }
 
   /** Returns once the node has received the cancel request. */

@@ -71,7 +71,7 @@ class SchemaChangeTest extends ClusterTestBase {
         Connection second = cluster.connect(2);
         Connection lockHolder = cluster.connect(0)) {
       // The lock keeps a build from finishing, so its index stays pending.
-      TestCluster.executeSql(lockHolder, "BEGIN", "SELECT * FROM twins WHERE id = 1 FOR UPDATE");
+      TestCluster.executeSql(lockHolder, "BEGIN", "DELETE FROM twins WHERE id = 1");
       Future<?> firstBuild = executor.submit(() -> TestCluster.executeSql(first, create));
       Future<?> secondBuild = executor.submit(() -> TestCluster.executeSql(second, create));
       Thread.sleep(1000);

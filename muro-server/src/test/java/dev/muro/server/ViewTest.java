@@ -43,7 +43,7 @@ class ViewTest {
     try (ExecutorService executor = Executors.newCachedThreadPool();
         Connection reader = cluster.connect(GATEWAY)) {
       // The locking transaction keeps the rewrite before its switch.
-      executeSql(reader, "BEGIN", "SELECT * FROM rates FOR SHARE");
+      executeSql(reader, "BEGIN", "DELETE FROM rates WHERE false", "SELECT * FROM rates");
       Future<?> rename = executor.submit(() -> runSql(0, "ALTER TABLE rates RENAME id TO code"));
       while (cluster.getNode(0).getCatalog().getTable("rates").shadow() == null) {
         Thread.sleep(10);

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +143,7 @@ public final class AdvisoryLockService {
   }
 
   private void awaitGrant(
-      LockClaim claim, CompletableFuture<Boolean> grant, Runnable longWaitListener) {
+      LockClaim claim, CompletableFuture<Boolean> grant, IntConsumer longWaitListener) {
     Duration timeout = CancellationScope.getLockTimeout();
     long startNanos = environment.clock().getMonotonicNanos();
     // The last session to join a cycle finds it, so one check for each wait suffices.
@@ -174,7 +175,7 @@ public final class AdvisoryLockService {
               "deadlock detected while waiting for advisory lock " + claim.lock().key());
         }
       }
-      longWaitListener.run();
+      longWaitListener.accept(claim.processId());
     }
   }
 
@@ -205,7 +206,7 @@ public final class AdvisoryLockService {
     }
 
     @Override
-    public boolean acquireLock(AdvisoryLock lock, boolean mayWait, Runnable longWaitListener) {
+    public boolean acquireLock(AdvisoryLock lock, boolean mayWait, IntConsumer longWaitListener) {
       LeasedClaim leased = createClaim(processId, lock, lossListener);
       LockClaim claim = leased.claim();
       CompletableFuture<Boolean> grant = new CompletableFuture<>();

@@ -38,6 +38,11 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
         NestedAccess access = owner.resumeStatement();
         schemaChanges.dropTablesAtCommit(access.context());
         owner.catalog.getChanges().lockForCommit(access.transaction());
+        // An older transaction can have taken a lock since the change.
+        ExplicitLockWaits.awaitHolders(
+            access.transaction(),
+            schemaChanges.getBase().catalog(),
+            schemaChanges.getSchema().catalog());
         schemaChanges.commit();
       } else if (transaction != null) {
         if (owner.isLocking()) {

@@ -259,8 +259,8 @@ public final class ReadOnlyTransaction extends AbstractTransaction implements Ex
   }
 
   @Override
-  public void releaseRowLocks() {
-    tableLocks.yieldLocks();
+  public void releaseRowLocks(int processId) {
+    tableLocks.yieldLocks(() -> ExplicitLockWaits.isDeadlocked(services, processId));
   }
 
   @Override

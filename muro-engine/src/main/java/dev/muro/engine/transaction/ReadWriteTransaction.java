@@ -485,9 +485,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
-  public void releaseRowLocks() {
+  public void releaseRowLocks(int processId) {
     if (transaction != null) {
-      transaction.releaseLocks();
+      transaction.releaseLocks(() -> ExplicitLockWaits.isDeadlocked(services, processId));
     }
   }
 

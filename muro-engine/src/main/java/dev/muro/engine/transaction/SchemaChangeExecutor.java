@@ -11,6 +11,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.schema.SchemaChanger;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.CurrentRole;
 import java.util.ArrayList;
@@ -38,12 +39,14 @@ record SchemaChangeExecutor(
       } else if (isSingleStatement
           && SchemaChanger.canRunOnline(change)
           && prefersOnlineRewrite(change)) {
+        awaitLockHolders();
         services.schemaChanger().changeOnline(this::bindChange, change.getCommandTag(), context);
       } else if (isSingleStatement
           && services
               .schemaChanger()
               .detachesLargeChildren(change, statement.getSchema().catalog())) {
         owner.catalog.unpinCatalog();
+        awaitLockHolders();
         services
             .schemaChanger()
             .detachChildrenOnline(this::bindChange, change.getCommandTag(), context);
@@ -57,6 +60,18 @@ record SchemaChangeExecutor(
       return change.getCommandTag();
     } catch (RewriteInProgressException e) {
       throw awaitRewrite(owner, e, isSingleStatement ? change : null);
+    }
+  }
+
+  /** Waits only for the present holders, since an online change admits new ones while it runs. */
+  private void awaitLockHolders() {
+    StoredCatalog cached = owner.services.catalogStore().getCache().getCurrent();
+    KvTransaction waiter = owner.services.client().begin(KvClient.ANY_SCHEMA_VERSION, null);
+    try {
+      ExplicitLockWaits.awaitHoldersBefore(
+          owner.services, waiter, cached.catalog(), () -> bindChange(cached));
+    } finally {
+      waiter.rollback();
     }
   }
 

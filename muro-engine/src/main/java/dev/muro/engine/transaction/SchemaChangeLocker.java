@@ -38,12 +38,14 @@ record SchemaChangeLocker(
     TransactionChanges changes = owner.catalog.getChanges();
     SchemaTransaction existing = owner.catalog.findChanges();
     if (existing != null && existing.isLocked()) {
+      awaitLockHolders(existing.getSchema());
       return existing;
     }
     changes.setTemporarySchema(() -> SearchPath.of(getEvaluation()).temporarySchema());
     StoredCatalog cached = getCachedSchema();
     if (needsLock(cached)) {
       checkPermitted();
+      awaitLockHolders(cached);
       return changes.lockCatalog(access.transaction(), isNested);
     }
     var _ = owner.awaitPrivilegeCatalog();
@@ -53,6 +55,15 @@ record SchemaChangeLocker(
             && needsLock(unlocked.getSchema())
         ? changes.lockCatalog(access.transaction(), isNested)
         : unlocked;
+  }
+
+  /** Precedes the catalog's lock if it can, so that other tables' changes do not wait too. */
+  private void awaitLockHolders(StoredCatalog schema) {
+    ExplicitLockWaits.awaitHoldersBefore(
+        access.owner().services,
+        access.transaction(),
+        schema.catalog(),
+        () -> binder.apply(schema));
   }
 
   /**

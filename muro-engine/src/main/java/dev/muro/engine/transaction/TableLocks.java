@@ -10,6 +10,7 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,9 +64,9 @@ final class TableLocks {
   }
 
   /** See {@link KvTransaction#releaseLocks}. */
-  void yieldLocks() {
+  void yieldLocks(BooleanSupplier isDeadlocked) {
     if (transaction != null) {
-      transaction.releaseLocks();
+      transaction.releaseLocks(isDeadlocked);
     }
   }
 

@@ -5,16 +5,18 @@ import dev.muro.types.AdvisoryLock;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** One session's identity among the cluster's advisory locks. Used by one thread; methods block. */
 public interface AdvisoryLockHolder {
   /**
    * Acquires {@code lock}, which this holder does not have. Fails with 40P01, 55P03 or 57P03.
    *
-   * @param longWaitListener runs after each deadlock timeout of the wait, and can fail it
+   * @param longWaitListener gets the session's process identifier after each deadlock timeout of
+   *     the wait, and can fail it
    * @return false if that needs a wait, unless {@code mayWait}
    */
-  boolean acquireLock(AdvisoryLock lock, boolean mayWait, Runnable longWaitListener);
+  boolean acquireLock(AdvisoryLock lock, boolean mayWait, IntConsumer longWaitListener);
 
   /** Releases {@code locks}. It never fails: after an error, the node completes the release. */
   void releaseLocks(Collection<AdvisoryLock> locks);

@@ -110,7 +110,7 @@ public interface EngineTransaction {
    * Gives up the row locks, which the holder of an awaited advisory lock may need. Explicit ones
    * stay, and make this fail with 40001 if another transaction waits for them.
    */
-  default void releaseRowLocks() {}
+  default void releaseRowLocks(int processId) {}
 
   /** Lets later statements see the commits of the previous holder of an advisory lock. */
   default void recordAdvisoryLock() {}

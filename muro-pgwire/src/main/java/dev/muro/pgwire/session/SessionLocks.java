@@ -6,6 +6,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.UndecidedCommitException;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.types.AdvisoryLock;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,6 +71,10 @@ final class SessionLocks {
           return false;
         }
       } catch (MuroException error) {
+        if (error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE && transaction.defersWrites()) {
+          // The wait had only a part of lock_timeout, so no handler may catch its end.
+          throw new RetryTransactionException("an advisory lock is awaited after a deferred write");
+        }
         throw error.getSqlState() == SqlState.DEADLOCK_DETECTED && !replayLocks.isEmpty()
             ? new RetainedLockDeadlockException(error)
             : error;

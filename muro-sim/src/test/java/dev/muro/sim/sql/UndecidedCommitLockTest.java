@@ -29,7 +29,7 @@ class UndecidedCommitLockTest {
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
     SqlNode gateway = cluster.getFirstNode();
     AdvisoryLockHolder holder = gateway.createEngine().createLockHolder(1, () -> {});
-    cluster.await(gateway.submitTask(_ -> holder.acquireLock(LOCK, false, () -> {})));
+    cluster.await(gateway.submitTask(_ -> holder.acquireLock(LOCK, false, _ -> {})));
     List<SimulatedNode> majority =
         Stream.concat(cluster.listSiteNodes(3).stream(), cluster.listSiteNodes(4).stream())
             .map(cluster.getSimulation()::getNode)
@@ -66,6 +66,6 @@ class UndecidedCommitLockTest {
             node ->
                 node.createEngine()
                     .createLockHolder(2, () -> {})
-                    .acquireLock(LOCK, false, () -> {})));
+                    .acquireLock(LOCK, false, _ -> {})));
   }
 }

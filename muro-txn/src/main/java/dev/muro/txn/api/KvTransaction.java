@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,16 @@ public interface KvTransaction extends LockingReader {
    * {@link StagingLimits}.
    */
   int MAX_WRITE_BYTES = 32 << 20;
+
+  @Override
+  default CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+    return read(requests, false, ReadMode.DEFAULT);
+  }
+
+  @Override
+  default CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
+    return read(requests, true, ReadMode.DEFAULT);
+  }
 
   /**
    * Opens a snapshot of this transaction's present writes within {@code spans}. Its reads fail with
@@ -281,10 +292,10 @@ public interface KvTransaction extends LockingReader {
 
   /**
    * Gives up all locks, as after a wound. The commit validates the reads that they protected. If
-   * some are {@linkplain ReadMode.Explicit explicit}, it keeps all, unless another transaction
-   * waits for them: then it fails with 40001.
+   * some are {@linkplain ReadMode.Explicit explicit}, it keeps all. It then fails with 40001 if
+   * another transaction waits for them and {@code isDeadlocked}, which may block.
    */
-  default void releaseLocks() {}
+  default void releaseLocks(BooleanSupplier isDeadlocked) {}
 
   /** Returns whether a savepoint is open. */
   default boolean hasSavepoint() {

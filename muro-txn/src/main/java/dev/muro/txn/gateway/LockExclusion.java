@@ -1,6 +1,7 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Span;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CallOptions;
@@ -27,7 +28,7 @@ record LockExclusion(GatewayContext gateway, LockOwner owner, BooleanSupplier ca
                 answers.add(
                     sendRequest(
                         new Request.ExcludeExplicitLocks(
-                            group, owner.getSchemaVersion(), owner.getContender(), owned))));
+                            group, KvClient.ANY_SCHEMA_VERSION, owner.getContender(), owned))));
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
             _ ->

@@ -304,14 +304,12 @@ final class LockingSession {
     List.copyOf(pendingReads).forEach(read -> read.completeExceptionally(createCancellation()));
   }
 
-  /** Implements {@link Transaction#releaseLocks}. */
-  CompletableFuture<Void> yieldLocks() {
+  /** Releases the locks unless some are explicit. Returns whether another waits for those. */
+  CompletableFuture<Boolean> yieldLocks() {
     if (explicitLocks.isEmpty()) {
       owner.releaseLocks();
-    } else if (deadlocks.hasWaiter()) {
-      return CompletableFuture.failedFuture(abortForDeadlock());
     }
-    return CompletableFuture.completedFuture(null);
+    return CompletableFuture.completedFuture(!explicitLocks.isEmpty() && deadlocks.hasWaiter());
   }
 
   private void handleDeadlock(GroupId group, TransactionId self) {
@@ -322,7 +320,7 @@ final class LockingSession {
     }
   }
 
-  private MuroException abortForDeadlock() {
+  MuroException abortForDeadlock() {
     MuroException error =
         explicitLocks.recordLoss("it waited while another transaction needed its locks");
     owner.releaseLocks();

@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,11 +87,6 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-    return read(requests, false, ReadMode.DEFAULT);
-  }
-
-  @Override
   public CompletableFuture<List<ReadResult>> read(
       List<ReadRequest> requests, boolean isExclusive, ReadMode mode) {
     return read(requests, isExclusive, mode, FieldLock.WHOLE);
@@ -100,11 +96,6 @@ final class Transaction implements KvTransaction {
   public CompletableFuture<List<ReadResult>> read(
       List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
     return startRead(new ReadRound(List.copyOf(requests), isExclusive, mode, fields), null);
-  }
-
-  @Override
-  public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
-    return read(requests, true, ReadMode.DEFAULT);
   }
 
   @Override
@@ -121,8 +112,10 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public void releaseLocks() {
-    Futures.await(submitRead(session::yieldLocks));
+  public void releaseLocks(BooleanSupplier isDeadlocked) {
+    if (Futures.await(submitRead(session::yieldLocks)) && isDeadlocked.getAsBoolean()) {
+      Futures.await(submitRead(() -> CompletableFuture.failedFuture(session.abortForDeadlock())));
+    }
   }
 
   CompletableFuture<List<ReadResult>> startRead(ReadRound read, @Nullable HiddenWrites hidden) {

@@ -34,14 +34,12 @@ public final class LockSurvey {
     return reports;
   }
 
-  void addHolder(LockHolder holder, LockIndex heldLocks) {
+  void addHolder(LockHolder holder, LockIndex heldLocks, LockTable table) {
     if (entryCount >= MAX_ENTRY_COUNT) {
       return;
     }
     List<TransactionId> blockers =
-        findBlockers(holder, heldLocks).stream()
-            .map(blocker -> blocker.getContender().id())
-            .toList();
+        findBlockers(holder, table).stream().map(blocker -> blocker.getContender().id()).toList();
     List<Lock> held =
         includesHeldLocks ? heldLocks.sampleLocks(holder, MAX_SAMPLED_LOCKS_PER_HOLDER) : List.of();
     if (!blockers.isEmpty() || !held.isEmpty()) {
@@ -51,12 +49,12 @@ public final class LockSurvey {
     }
   }
 
-  private Set<LockHolder> findBlockers(LockHolder holder, LockIndex heldLocks) {
+  private Set<LockHolder> findBlockers(LockHolder holder, LockTable table) {
     if (holder.awaitedLocks.isEmpty()
         || (holder.request == null && nowNanos - holder.lastActiveNanos > MAX_RESEND_NANOS)) {
       return Set.of();
     }
-    Set<LockHolder> conflicts = heldLocks.findConflicts(holder, holder.awaitedLocks);
+    Set<LockHolder> conflicts = table.findConflicts(holder, holder.awaitedLocks);
     return conflicts.isEmpty() && holder.blocker != null ? Set.of(holder.blocker) : conflicts;
   }
 }

@@ -137,7 +137,7 @@ public final class LockTable {
   }
 
   /** Returns the holders for which the latest request of {@code holder} must wait. */
-  private Set<LockHolder> findConflicts(LockHolder holder, List<Lock> locks) {
+  Set<LockHolder> findConflicts(LockHolder holder, List<Lock> locks) {
     if (holder.requestKind == RequestKind.EXCLUSION) {
       return explicitLocks.findConflicts(holder, locks);
     }
@@ -204,7 +204,7 @@ public final class LockTable {
 
   /** Adds all holders to {@code survey}. */
   public void reportHolders(LockSurvey survey) {
-    holders.values().forEach(holder -> survey.addHolder(holder, heldLocks));
+    holders.values().forEach(holder -> survey.addHolder(holder, heldLocks, this));
   }
 
   /** Returns the holders without a commit that have had no request since {@code nanos}. */

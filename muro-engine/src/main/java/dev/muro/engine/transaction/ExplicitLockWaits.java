@@ -1,0 +1,72 @@
+package dev.muro.engine.transaction;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Schemas;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.engine.EngineServices;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
+import dev.muro.txn.api.ReadRequest;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** The waits that keep the holders of LOCK, FOR UPDATE and FOR SHARE from a needless 40001. */
+final class ExplicitLockWaits {
+  /** The blocker of a session that waits for a job. */
+  private static final int NO_SESSION = 0;
+
+  private ExplicitLockWaits() {}
+
+  /** As {@link #awaitHolders}, before a change that is bound to {@code catalog} has any effect. */
+  static void awaitHoldersBefore(
+      EngineServices services,
+      KvTransaction transaction,
+      Catalog catalog,
+      Supplier<BoundStatement.SchemaChange> binder) {
+    Catalog predicted;
+    try {
+      predicted = services.schemaChanger().predictCatalog(binder.get(), catalog);
+    } catch (MuroException _) {
+      // The change reports its error under the catalog's lock.
+      return;
+    }
+    awaitHolders(transaction, catalog, predicted);
+  }
+
+  /**
+   * Waits until only {@code transaction} has explicit locks on the tables of {@code before} that
+   * {@code after} replaces. New ones then wait for it.
+   */
+  static void awaitHolders(KvTransaction transaction, Catalog before, Catalog after) {
+    List<ReadRequest> scans =
+        before.tables().values().stream()
+            .filter(table -> !table.equals(after.tables().get(table.id())))
+            .filter(table -> !Schemas.isTemporary(before, table.name()))
+            .flatMap(table -> table.listSpans().stream())
+            .<ReadRequest>map(span -> new ReadRequest.Scan(span, false, 1, 1))
+            .toList();
+    if (!scans.isEmpty()) {
+      Futures.await(transaction.lockSpans(scans, true, ReadMode.EXCLUSION));
+    }
+  }
+
+  /** Returns whether the session {@code processId} waits for itself, or for a job, which may. */
+  static boolean isDeadlocked(EngineServices services, int processId) {
+    Instant now = Instant.EPOCH.plusNanos(services.clock().getWallNanos());
+    Set<Integer> reached = new HashSet<>();
+    Deque<Integer> pending = new ArrayDeque<>(List.of(processId));
+    while (!pending.isEmpty()) {
+      services.cluster().listBlockingProcessIds(pending.remove(), now).stream()
+          .filter(reached::add)
+          .forEach(pending::add);
+    }
+    return reached.contains(processId) || reached.contains(NO_SESSION);
+  }
+}
