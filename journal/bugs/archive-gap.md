@@ -10,4 +10,4 @@
   now ends with the pin, and an attempt checks that it still has it. `muro.jobs` and the metrics no longer show the last time of a chain that the archive has found broken.
 - **Cost:** After a node's restart during an outage of the system group, no group collects versions until that ends, or for 15 minutes. A stalled archive keeps versions for up to a day, which takes space and slows the reads of hot rows.
   A gap remains after that day or with full disks, since the alternative is to stop the bank's writes.
-- **Test:** `ArchiveOutageTest`, and in `ArchiveHealthTest`: `pauseLeavesNoGapAndIsNeverHealthy`, `archiveOutlastsALongStall` and the two cases after it.
+- **Test:** `ArchiveOutageTest`, and in `ArchiveHealthTest`: `pauseLeavesNoGapAndIsNeverHealthy`, `archiveOutlastsALongStall` and the two cases after it. `StallPolicyTest` has the time limits.

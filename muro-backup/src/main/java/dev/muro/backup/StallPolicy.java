@@ -1,8 +1,8 @@
 package dev.muro.backup;
 
-import dev.muro.common.Clock;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Decides how long the cluster keeps old versions and dropped tables for a job. Thread-safe. */
 public final class StallPolicy {
@@ -13,20 +13,20 @@ public final class StallPolicy {
 
   private record Measurement(long monotonicNanos, boolean hasSpareSpace) {}
 
-  private final Clock clock;
+  private final LongSupplier monotonicClock;
   private final BooleanSupplier spareSpaceCheck;
   private volatile Measurement measurement;
 
   /** {@code spareSpaceCheck} asks whether all disks have spare space, and blocks. */
-  public StallPolicy(Clock clock, BooleanSupplier spareSpaceCheck) {
-    this.clock = clock;
+  public StallPolicy(LongSupplier monotonicClock, BooleanSupplier spareSpaceCheck) {
+    this.monotonicClock = monotonicClock;
     this.spareSpaceCheck = spareSpaceCheck;
-    measurement = new Measurement(clock.getMonotonicNanos(), true);
+    measurement = new Measurement(monotonicClock.getAsLong(), true);
   }
 
   /** Returns whether a job whose last progress was at {@code progressNanos} loses them. Blocks. */
   boolean shouldReleaseData(long progressNanos) {
-    long nowNanos = clock.getMonotonicNanos();
+    long nowNanos = monotonicClock.getAsLong();
     if (nowNanos - progressNanos <= BackupRun.MAX_STALL.toNanos()) {
       return false;
     }

@@ -137,7 +137,8 @@ public record DataServices(
                 jobs,
                 new LocationThreads(environment, backupExecutor),
                 new SecretCipher(password),
-                new StallPolicy(environment.clock(), rewrites::haveDisksSpareSpace)),
+                new StallPolicy(
+                    environment.clock()::getMonotonicNanos, rewrites::haveDisksSpareSpace)),
             changes,
             backupExecutor));
   }

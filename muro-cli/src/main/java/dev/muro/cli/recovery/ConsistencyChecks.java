@@ -71,6 +71,9 @@ public final class ConsistencyChecks {
     schema
         .listRemovalsInLossWindow()
         .forEach(removal -> reportFinding(PlanReport.describeRemoval(removal)));
+    if (schema.lacksRestoredBatches()) {
+      reportFinding(PlanReport.LOST_BATCHES);
+    }
     reportAbortedJobs();
     return findingCount;
   }

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** Describes a recovery plan for the operator. */
 public final class PlanReport {
+  static final String LOST_BATCHES =
+      "the records of batches of any age may be lost or wrong, since a restore ended in the loss window; a call can run a complete batch again";
+
   private PlanReport() {}
 
   public static void printPlan(RecoveryPlan plan, PrintWriter out) {
@@ -50,7 +53,15 @@ public final class PlanReport {
                               .map(membership::getMember)),
                       formatWindow(loss.closedTimestamp())));
     }
-    printRelations(RecoveredSchema.decodeFrom(plan), out);
+    RecoveredSchema schema = RecoveredSchema.decodeFrom(plan);
+    if (schema.lacksRestoredBatches()) {
+      out.println(LOST_BATCHES);
+    } else if (plan.losses().stream()
+        .anyMatch(loss -> loss.spans().equals(plan.getSystemGroup().getSpans()))) {
+      out.println(
+          "a batch that began in the loss window of the catalog and settings is forgotten, so a call with its name runs it again");
+    }
+    printRelations(schema, out);
   }
 
   private static void printRelations(RecoveredSchema schema, PrintWriter out) {

@@ -198,7 +198,7 @@ public final class CatalogRecovery {
                 SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes(),
                 SystemKeys.RESERVED_KEY_SPACES,
                     new BytesWriter()
-                        .writeInt(system.nextReservedKeySpaceId() + skippedCount)
+                        .writeInt(findNextReservedKeySpace(chosen.catalog(), system) + skippedCount)
                         .toBytes()));
     listAbortedJobKinds(newest, stored)
         .forEach(kind -> writes.put(JobAbortMarkers.createKey(kind), Bytes.of(1)));
@@ -206,7 +206,31 @@ public final class CatalogRecovery {
     return plan.withApplicationPart(
         commands,
         RecoveredSchema.CODEC.encode(
-            new RecoveredSchema(encoded, report.losses(), report.sharers())));
+            new RecoveredSchema(
+                encoded,
+                report.losses(),
+                report.sharers(),
+                List.of(),
+                List.of(),
+                hasRestoreAfter(stored.catalog(), chosen.catalog()))));
+  }
+
+  /** Returns whether a restore has installed tables of {@code later} since {@code earlier}. */
+  private static boolean hasRestoreAfter(Catalog earlier, Catalog later) {
+    List<SchemaObject.ClearedVersion> cleared =
+        later.listObjects(SchemaObject.ClearedVersion.class);
+    return !later.tables().isEmpty()
+        && !cleared.isEmpty()
+        && (earlier.nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE
+            || !earlier.listObjects(SchemaObject.ClearedVersion.class).equals(cleared));
+  }
+
+  /** A restore brings reserved key spaces that an older copy of the system group does not count. */
+  private static int findNextReservedKeySpace(Catalog catalog, CatalogReport system) {
+    return catalog.tables().values().stream()
+        .flatMap(table -> table.listKeySpaces().stream())
+        .mapToInt(id -> id + 1)
+        .reduce(system.nextReservedKeySpaceId(), Math::max);
   }
 
   /**

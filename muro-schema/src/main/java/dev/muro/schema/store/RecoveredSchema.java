@@ -22,15 +22,18 @@ import java.util.stream.Stream;
  * @param sharers the tables that keep their part of commits whose other part may be lost
  * @param earlierNames the tables and sequences that earlier recoveries have affected
  * @param earlierRemovals those in the loss windows of earlier recoveries
+ * @param lacksRestoredBatches whether a restore that remains has written its records of batches in
+ *     the system group's loss window, of this or an earlier recovery
  */
 public record RecoveredSchema(
     Bytes encodedCatalog,
     List<RelationLoss> losses,
     List<Sharer> sharers,
     @AddedField List<String> earlierNames,
-    @AddedField List<DataRemoval> earlierRemovals) {
+    @AddedField List<DataRemoval> earlierRemovals,
+    @AddedField boolean lacksRestoredBatches) {
   RecoveredSchema(Bytes encodedCatalog, List<RelationLoss> losses, List<Sharer> sharers) {
-    this(encodedCatalog, losses, sharers, List.of(), List.of());
+    this(encodedCatalog, losses, sharers, List.of(), List.of(), false);
   }
 
   /**
@@ -60,7 +63,8 @@ public record RecoveredSchema(
         losses,
         sharers,
         List.copyOf(earlier.listCheckedNames()),
-        earlier.listRemovalsInLossWindow());
+        earlier.listRemovalsInLossWindow(),
+        lacksRestoredBatches || earlier.lacksRestoredBatches);
   }
 
   /** Returns the tables and sequences that this or an earlier recovery has affected. */

@@ -20,6 +20,7 @@ import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.state.OfflineGroupState;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -190,6 +192,28 @@ class LossWindowTest {
     assertThat(listIds("damaged")).containsExactly(21L, 22L);
   }
 
+  @ParameterizedTest
+  @CsvSource({"before, true", "during, true", "after, false"})
+  void restoreInTheSystemGroupsWindowIsReported(
+      String crashTime, boolean isReported, @TempDir Path directory) {
+    BackupLocation location = takeBackup(directory);
+    cluster.runStatement(0, "DROP TABLE damaged");
+    Map<String, Runnable> steps = new LinkedHashMap<>();
+    steps.put("before", () -> startImport(location));
+    steps.put("during", this::waitForRestoredTable);
+    steps.put("after", () -> runForMillis(15_000));
+    steps.forEach(
+        (time, step) -> {
+          if (time.equals(crashTime)) {
+            runForMillis(time.equals("after") ? 3000 : 0);
+            cluster.crashNode(listNodes(2).getFirst());
+          }
+          step.run();
+        });
+
+    assertThat(recoverWithout(0, 1).lacksRestoredBatches()).isEqualTo(isReported);
+  }
+
   /** The only copy of the system group lacks the job, and another node's cache has its mark. */
   @Test
   void restoreWhoseJobIsLostIsUndone(@TempDir Path directory) {
@@ -329,12 +353,12 @@ class LossWindowTest {
   }
 
   /** Loses {@code sites}, starts all other nodes, and recovers. */
-  private void recoverWithout(int... sites) {
+  private RecoveredSchema recoverWithout(int... sites) {
     cluster.setDisabledNodes(listNodes(sites));
     listNodes(sites).forEach(cluster::crashNode);
     cluster.startStoppedNodes();
     runForMillis(5000);
-    new SqlRecovery(cluster).recoverCluster();
+    return RecoveredSchema.decodeFrom(new SqlRecovery(cluster).recoverCluster());
   }
 
   /** Runs a restore until it has written its rows to the sites 3 to 5, but not its catalog. */
