@@ -140,7 +140,11 @@ public final class MemberDeparture {
         new RemovalAgreement(
             membership.clusterId(),
             proposal -> requireAnswers(sendProposal(memberNames, proposal), quorum),
-            quorum);
+            quorum,
+            membership.listCurrentMembers().stream()
+                .filter(member -> !memberNames.contains(member.name()))
+                .map(Member::id)
+                .toList());
     for (int attemptCount = 1; !agreement.tryAddNodes(nodes, check); attemptCount++) {
       if (attemptCount == MAX_AGREEMENT_ATTEMPT_COUNT) {
         throw new IOException(

@@ -15,8 +15,10 @@ import java.util.stream.Stream;
  * is final, so it must follow this agreement.
  *
  * @param quorum see {@link #computeQuorum}
+ * @param silentNodes the members that do not answer. With a quorum of 0, nothing orders the
+ *     commands, so each assumes that others are removing all of these
  */
-record RemovalAgreement(long clusterId, Channel channel, int quorum) {
+record RemovalAgreement(long clusterId, Channel channel, int quorum, List<NodeId> silentNodes) {
   /** Sends a proposal to the members, and returns the answers of a quorum. */
   @FunctionalInterface
   interface Channel {
@@ -45,6 +47,10 @@ record RemovalAgreement(long clusterId, Channel channel, int quorum) {
    * @return false if another command has interfered, so that the call should be repeated
    */
   boolean tryAddNodes(List<NodeId> targets, Check check) throws IOException, InterruptedException {
+    if (quorum == 0) {
+      check.checkRemoval(silentNodes);
+      return true;
+    }
     long ballot =
         1
             + channel.sendProposal(Proposal.createProbe(clusterId)).stream()
