@@ -40,3 +40,6 @@ leaves no token. The limit is now 5 s, the time after which a statement is refus
 
 **Tests.** `SlowLinkTest`, `ExtendedLeaseTest`, `RaftSimulationTest.staysSafeUnderRestartsWithExtendedLeases`, `BlockedMajorityTest.roundTripsTakeOneSecond` and `RaftSimulationTest.staysSafeAndResumesOnSlowLinks`.
 Without the rule for probes, `ExtendedLeaseTest` loses an acknowledged entry and 2 of 17 seeds have an invalid lease. Without the rule for tokens, leases overlap.
+
+2,000 new seeds ran: 300 in all seven mixes, and 1,700 on slow links. The seeds 500075 and 500086 of the mix with a removal time out, as they do without this change.
+On three real nodes at 2 s, an update took 2.5 s at the leader's site and 4.4 s at the others, and commits resumed within 18 s of the leader's crash.
