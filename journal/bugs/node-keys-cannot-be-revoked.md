@@ -12,5 +12,6 @@
   | Certificates that expire | The authority's key is discarded, so nothing can renew them. All founders would stop on one day, and a wrong clock would disconnect a node. |
   | Nodes renew their own keys | The old key authorizes the new one, so a leaked key can renew itself. |
   | Check the peer's source address | Proxies, address translation and the link emulator change it. |
+- **Follow-up:** the tester of this fix named a founder's present certificate, and the command reported a revocation. It now refuses the generated authority's certificates. It also no longer reuses the staged key of a refused run.
 - **Cost:** The node is cut off from the commit until its restart. A leak that nobody notices stays usable, since keys still do not expire.
 - **Test:** `PeerAdmissionTest.replacedKeyOfAFounderIsRefusedAndItsNewOneAccepted`, and `MembershipCommandTest` on real processes. They replace a test that demanded an expiry date.

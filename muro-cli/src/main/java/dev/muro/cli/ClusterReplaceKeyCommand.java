@@ -2,6 +2,7 @@ package dev.muro.cli;
 
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.LocalKeyFiles;
+import dev.muro.net.operator.OperatorSession;
 import dev.muro.server.membership.KeyReplacement;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ final class ClusterReplaceKeyCommand implements Callable<Integer> {
       registerKey(certificate);
     } else if (cluster.directory != null) {
       LocalKeyFiles files = new LocalKeyFiles(ClusterDirectory.of(cluster.directory), nodeName);
-      registerKey(files.stageKey());
+      registerKey(files.stageKey(cluster.openSession()));
       isRestarted = files.installKey();
     } else {
       throw new IOException("--cluster needs --certificate; or use --dir on the node's host");
@@ -52,8 +53,14 @@ final class ClusterReplaceKeyCommand implements Callable<Integer> {
   }
 
   private void registerKey(Path file) throws IOException {
-    List<String> uninformedNames = KeyReplacement.replaceKey(cluster.openSession(), nodeName, file);
-    System.out.println("The former key of " + nodeName + " is revoked.");
+    OperatorSession session = cluster.openSession();
+    boolean wasRecorded = KeyReplacement.isKeyRecorded(session, nodeName, file);
+    List<String> uninformedNames = KeyReplacement.replaceKey(session, nodeName, file);
+    System.out.printf(
+        wasRecorded
+            ? "The member record already has this key for %s, so no further key is revoked.%n"
+            : "The former key of %s is revoked.%n",
+        nodeName);
     if (!uninformedNames.isEmpty()) {
       System.err.println(
           "warning: %s did not answer, and accept it until they reach another member"

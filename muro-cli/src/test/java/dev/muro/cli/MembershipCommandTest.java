@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
+import dev.muro.net.netty.ClusterCertificates;
+import dev.muro.net.netty.TlsFiles;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -109,9 +111,20 @@ class MembershipCommandTest {
         .isEqualTo(2);
     assertThat(errors.toString()).contains("the key is that of node north-1");
 
+    assertThat(
+            runCommand(
+                "replace-key hq-1 --certificate=" + directory.resolve("certificates/node-0.crt")))
+        .isEqualTo(1);
+    assertThat(errors.toString()).contains("original certificate");
+    TlsFiles leftover =
+        new TlsFiles(
+            key, key.resolveSibling("node-0.crt.new"), key.resolveSibling("node-0.key.new"));
+    ClusterCertificates.generateSelfSigned(leftover);
+    String leftoverKey = Files.readString(leftover.privateKey());
+
     assertThat(runCommand("replace-key hq-1")).as(errors.toString()).isZero();
 
-    assertThat(Files.readString(key)).isNotEqualTo(formerKey);
+    assertThat(Files.readString(key)).isNotIn(formerKey, leftoverKey);
     try (Connection connection = connectToSite("north");
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE TABLE payments (id int PRIMARY KEY)");

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.Codec;
 import dev.muro.common.Member;
 import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
+import dev.muro.net.netty.ClusterCertificates;
+import dev.muro.net.netty.TlsFiles;
 import dev.muro.net.operator.Operation;
 import dev.muro.server.membership.ClusterJoin;
 import dev.muro.server.membership.KeyReplacement;
@@ -85,12 +88,10 @@ class MemberReplacementTest {
           "CALL muro.pause_allocator()",
           "CREATE TABLE accounts (id int PRIMARY KEY)",
           "CALL muro.place_rows('accounts', NULL, NULL, 's2', 's2,s3,s4')");
+      TlsFiles files = TlsFiles.resolve(directory.resolve("new"), new NodeId(3));
+      ClusterCertificates.generateSelfSigned(files);
       assertThatThrownBy(
-              () ->
-                  KeyReplacement.replaceKey(
-                      cluster.openSession(),
-                      "s3-1",
-                      Path.of(cluster.createConfig(3).tls().certificate())))
+              () -> KeyReplacement.replaceKey(cluster.openSession(), "s3-1", files.certificate()))
           .hasMessageContaining("needs protocol version 9");
       cluster.stopNode(3);
       cluster.stopNode(4);

@@ -3,7 +3,9 @@ package dev.muro.cli.cluster;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.net.operator.OperatorSession;
 import dev.muro.server.NodeConfig;
+import dev.muro.server.membership.KeyReplacement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,9 +39,14 @@ public final class LocalKeyFiles {
         process.directory().resolve(tls.privateKey() + suffix));
   }
 
-  /** Returns the certificate of a new key, or of the one that an interrupted command has staged. */
-  public Path stageKey() throws IOException {
-    if (!Files.exists(staged.certificate())) {
+  /**
+   * Returns the certificate of a new key, or of the one that an interrupted command has recorded.
+   * The key that a refused command has left may have leaked since.
+   */
+  public Path stageKey(OperatorSession session) throws IOException {
+    if (!Files.exists(staged.certificate())
+        || !KeyReplacement.isKeyRecorded(session, node.name(), staged.certificate())) {
+      Files.deleteIfExists(staged.certificate());
       ClusterCertificates.generateSelfSigned(staged);
     }
     return staged.certificate();

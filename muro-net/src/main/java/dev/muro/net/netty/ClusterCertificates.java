@@ -28,7 +28,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** Generates a cluster's certificate authority and one certificate per node. */
 public final class ClusterCertificates {
-  private static final String AUTHORITY_SUBJECT = "CN=muro-cluster-authority";
+  static final String AUTHORITY_SUBJECT = "CN=muro-cluster-authority";
   private static final String MEMBER_SUBJECT = "CN=muro-member";
 
   /** The validity is unlimited, because a wrong wall clock must not disconnect a node. */

@@ -68,6 +68,11 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
       if (subject.matches(FOUNDER_SUBJECT) && !subject.equals(formatSubject(member))) {
         throw new IOException(certificate + " is the certificate of another node, " + subject);
       }
+      // That authority's key is discarded, so it has signed no new certificate.
+      if (parsed.getIssuerX500Principal().getName().equals(ClusterCertificates.AUTHORITY_SUBJECT)) {
+        throw new IOException(
+            certificate + " is the node's original certificate; name that of a new key");
+      }
       return encodeKey(parsed);
     } catch (GeneralSecurityException e) {
       throw new IOException(certificate + " is not a PEM certificate: " + e.getMessage(), e);

@@ -49,6 +49,13 @@ public final class KeyReplacement {
         });
   }
 
+  /** Returns whether the member record has the key in {@code certificate} for {@code nodeName}. */
+  public static boolean isKeyRecorded(OperatorSession session, String nodeName, Path certificate)
+      throws IOException {
+    Member member = MembershipProtocol.fetchMembership(session).getAdmittedMember(nodeName);
+    return member.publicKey().equals(TlsFiles.readMemberKey(certificate, member.id()));
+  }
+
   /**
    * Makes the key in the PEM file {@code certificate} the only one of {@code nodeName}. It can be
    * repeated.
