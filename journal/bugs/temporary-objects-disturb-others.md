@@ -10,6 +10,13 @@
 | A copy into a temporary table blocked the writers of its source. | It share-locked what it read. | Such a transaction reads a snapshot, and is ordered there (`PrivateScope`). |
 | An open transaction with `CREATE TEMP TABLE`, or `DROP TABLE IF EXISTS` of nothing, blocked all schema changes and revocations. | Every change locked the catalog until the end of its transaction. | It locks only for the commit, as below. |
 
+## Copies without locks
+
+No other session reads a temporary table, so for all others such a transaction is a reader, and its commit need not validate the permanent rows. A later permanent write makes it validate them, which steady
+updates would fail at every retry. After one such 40001, the node therefore locks for that statement's text again (`SnapshotConflicts`).
+
+- **Cost:** That one 40001, and the round that opens the snapshot. A routine that creates the temporary table itself still locks what it reads.
+
 ## Temporary changes without the lock
 
 A dry run of each change tells whether it stays within temporary schemas (`SchemaChangeLocker`). If so, the transaction edits a private copy without the lock. The commit, or a later permanent change, locks the
