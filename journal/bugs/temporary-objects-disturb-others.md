@@ -28,6 +28,7 @@ catalog and moves the changes to it (`TemporaryChanges`).
 | The commit carries a newer version, and so passes the fences in between. | It compares its names in both catalogs. If routines make those incomplete, it compares its keys with the fenced ones. |
 | A temporary view or default uses an object that was dropped meanwhile. | The commit gets 40001. PostgreSQL would block the drop. |
 | A revocation must hold for the open transaction. | Privileges come from the newest catalog, with the temporary objects added. |
+| A newer catalog beside the old snapshot shows half of a migration, as a reviewer found. | A transaction that may read a snapshot stays with its catalog. If it must move, that snapshot is validated. |
 | Migrations rely on the lock even for a statement that fails or does nothing. | A role that can create permanent objects still takes it then. |
 
 - **Rejected:** Committing each temporary change at once would need a second commit for every rollback, and would show the tables to others early.

@@ -1,4 +1,4 @@
-# An undone schema change kept the catalog's lock
+# An undone schema change kept the catalog's lock (partly fixed)
 
 - **Found by:** reading, during the fix of [a failed commit that kept it](failed-commit-keeps-catalog-lock.md).
 - **Symptom:** After `ROLLBACK TO` or a handler had undone a `CREATE TABLE`, other sessions' schema changes waited until the transaction ended.
@@ -9,4 +9,6 @@
   new key spaces are reserved outside the catalog, and are never reused. The transaction continues [as one with temporary changes](temporary-objects-disturb-others.md#temporary-changes-without-the-lock).
 - **Found under load:** A transaction that asked for the lock again was aborted for a deadlock with the waiter to which it had just passed the lock. A release now clears the reported waits.
 - **Cost:** One more commit for each such statement that allocates key spaces. A later change in a routine gets 40001 if another transaction has meanwhile changed any table, as a first one always did.
+- **Still open:** A table with allowed sites takes ordinary key spaces, so its undo keeps the lock. With reserved ones, the allocator could merge its uncommitted group into one at a forbidden site, as a reviewer found.
+  `undoneConstrainedTableBlocksNoOther` is the expected failure.
 - **Test:** `UnlockedChangeTest.undoneChangeBlocksNoOther` and `ExplicitLockTest.undoneSchemaChangeBlocksNoOther`.

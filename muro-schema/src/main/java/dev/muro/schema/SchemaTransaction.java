@@ -290,9 +290,11 @@ public final class SchemaTransaction {
   /** Returns {@code draft}, or repeats its {@code edit} if the lock may not last to the commit. */
   private RewriteTarget allocateKeySpaces(
       RewriteTarget draft, Function<Catalog, RewriteTarget> edit) {
-    return isLocked && (lockRelease == null || !transaction.hasSavepoint())
+    Catalog before = current.catalog();
+    boolean isRevocable = lockRelease != null && transaction.hasSavepoint();
+    return isLocked && (!isRevocable || reserver.changesConstrainedTable(before, draft.catalog()))
         ? draft
-        : reserver.repeatEdit(current.catalog(), draft, edit);
+        : reserver.repeatEdit(before, draft, edit);
   }
 
   private void changeLayout(LayoutChange change, StatementContext context) {

@@ -2,7 +2,9 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.server.differential.SqlClient;
+import dev.muro.testing.ExpectedFailure;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,10 @@ class UnlockedChangeTest extends ClusterTestBase {
   private static final String CREATE_REPORT =
       "CREATE TEMP TABLE report (id serial PRIMARY KEY, name text UNIQUE);"
           + "INSERT INTO report (name) VALUES ('a');";
+
+  private static final String CREATE_CONSTRAINED =
+      "BEGIN; SAVEPOINT s; CREATE TABLE %s (id int, CONSTRAINT muro_placement"
+          + " CHECK ('min_copies=3 allowed_sites=s1,s2,s3'::text IS NOT NULL));";
 
   /** Has an open transaction while {@link #connection} changes the schema. */
   @AutoClose private SqlClient client;
@@ -113,6 +119,28 @@ class UnlockedChangeTest extends ClusterTestBase {
   }
 
   @Test
+  void reportKeepsTheCatalogOfItsSnapshot() throws SQLException {
+    runRequest("BEGIN; CREATE TEMP TABLE report AS TABLE accounts");
+
+    executeSql(
+        "UPDATE accounts SET balance = 500; COMMENT ON TABLE accounts IS 'cents';"
+            + "CREATE TABLE loans (id int)");
+
+    assertThat(client.runRequest("SELECT balance FROM accounts")).contains("[5]");
+    runRequest("CREATE TEMP TABLE totals AS TABLE report; COMMIT");
+  }
+
+  @Test
+  void reportSeesNoDefinitionWithoutItsRows() throws SQLException {
+    runRequest("BEGIN; CREATE TEMP TABLE report AS TABLE accounts");
+
+    executeSql("UPDATE accounts SET balance = 500; COMMENT ON TABLE accounts IS 'cents'");
+
+    assertThat(runRequest("SELECT obj_description('accounts'::regclass), balance FROM accounts"))
+        .doesNotContain("cents");
+  }
+
+  @Test
   void concurrentTemporaryTablesKeepTheirOwnRows() throws SQLException {
     runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM pg_class WHERE oid = 'report'::regclass");
     runRequest("SAVEPOINT s; DROP TABLE report");
@@ -202,6 +230,10 @@ class UnlockedChangeTest extends ClusterTestBase {
           CREATE TABLE IF NOT EXISTS cards (id int) | DROP TABLE cards
           DROP TABLE IF EXISTS loans | CREATE TABLE loans ()
           DROP TABLE loans | CREATE TABLE loans ()
+          DROP FUNCTION get_rate | CREATE VIEW fees AS SELECT get_rate() FROM cards
+          ALTER TABLE cards RENAME TO loans | CREATE TABLE loans ()
+          DROP TABLE cards | CREATE VIEW fees AS TABLE cards
+          ALTER TABLE accounts DROP balance | CREATE VIEW fees AS TABLE accounts
           DROP ROLE visitor | CREATE ROLE visitor
           CREATE TABLE t (); SELECT count(*) FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
           CREATE TEMP TABLE t (); SELECT FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
@@ -217,6 +249,32 @@ class UnlockedChangeTest extends ClusterTestBase {
     executeSql("BEGIN", change, "COMMIT");
 
     assertThat(client.runRequest("COMMIT")).contains("error 40001");
+  }
+
+  @Test
+  void constrainedTableUnderASavepointReservesNoKeySpace() {
+    runRequest(CREATE_CONSTRAINED.formatted("customers") + "COMMIT");
+
+    assertThat(cluster.getNode(1).getCatalog().getTable("customers").id())
+        .isLessThan(Catalog.FIRST_RESERVED_KEY_SPACE);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "undone-change-keeps-catalog-lock", message = "lock timeout")
+  void undoneConstrainedTableBlocksNoOther() throws SQLException {
+    runRequest(CREATE_CONSTRAINED.formatted("undone") + "ROLLBACK TO s");
+
+    executeSql("SET lock_timeout = '200ms'", "CREATE TABLE loans (id int)");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routine-change-follows-unrelated-one", message = "error 40001")
+  void routineChangesTheSchemaAfterAnUnrelatedChange() throws SQLException {
+    runRequest("BEGIN;" + CREATE_REPORT);
+
+    executeSql("TRUNCATE cards");
+
+    runRequest("DO $$ BEGIN CREATE TABLE loans (id int); END $$; COMMIT");
   }
 
   private String runRequest(String sql) {

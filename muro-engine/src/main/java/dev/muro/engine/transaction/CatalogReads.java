@@ -2,6 +2,9 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
@@ -23,6 +26,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -61,7 +65,7 @@ final class CatalogReads {
   /** The relations of the statements that an error has moved to {@link #readSet}. */
   private final Set<String> earlierRelationNames = new LinkedHashSet<>(0);
 
-  /** A schema change that has failed or had no effect in {@code base}. */
+  /** A schema change of {@code base} that has failed, had no effect or may be undone. */
   private record IneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {}
 
   /** Validated by their outcomes, since the binder leaves it to them to look up their names. */
@@ -121,7 +125,7 @@ final class CatalogReads {
     }
   }
 
-  /** Adds {@code change}, which has failed or had no effect. */
+  /** Adds {@code change}, which has failed, had no effect or may be undone. */
   void addIneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {
     if (change instanceof BoundStatement.ObjectChange) {
       addRoles(base);
@@ -147,7 +151,17 @@ final class CatalogReads {
   private String describeOutcome(BoundStatement.SchemaChange change, Catalog committed) {
     try {
       Catalog result = services.schemaChanger().predictCatalog(change, committed);
-      return TemporaryChanges.haveSameContent(committed, result) ? "no effect" : "an effect";
+      // The binder has checked the views of the changed tables.
+      List<String> tableNames =
+          Rewrites.listChangedTables(committed, result).stream()
+              .map(TableDescriptor::name)
+              .toList();
+      return TemporaryChanges.haveSameContent(committed, result)
+          ? "no effect"
+          : Views.listDefinitions(committed).stream()
+              .filter(view -> !Collections.disjoint(view.dependencies(), tableNames))
+              .toList()
+              .toString();
     } catch (RuntimeException e) {
       // It was bound to another catalog, whose columns and tables this one may lack.
       return e.toString();

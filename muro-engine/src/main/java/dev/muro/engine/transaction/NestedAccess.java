@@ -60,10 +60,16 @@ record NestedAccess(
     Catalog before = changes.getSchema().catalog();
     owner.getReplacedRowTracker().followRewrites(attached, before);
     TransactionTriggers triggers = owner.getTriggers();
+    Runnable application =
+        () ->
+            owner
+                .catalog
+                .getChanges()
+                .recordOutcome(change, () -> changes.applyChange(change, context));
     if (change instanceof BoundStatement.Truncate truncate) {
-      triggers.truncateTables(this, truncate, changes, () -> changes.applyChange(change, context));
+      triggers.truncateTables(this, truncate, changes, application);
     } else {
-      owner.catalog.getChanges().recordOutcome(change, () -> changes.applyChange(change, context));
+      application.run();
     }
     Catalog after = changes.getSchema().catalog();
     triggers.checkNoPendingChecks(before, after);

@@ -74,16 +74,21 @@ final class TransactionChanges {
     }
   }
 
-  /** Runs {@code application} of {@code change}, and collects its outcome if it has no effect. */
+  /**
+   * Runs {@code application} of {@code change}, and collects its outcome if it has no effect, or a
+   * permanent one that may be undone.
+   */
   void recordOutcome(BoundStatement.SchemaChange change, Runnable application) {
     SchemaTransaction changes = Objects.requireNonNull(catalog.findChanges());
     Catalog before = changes.getSchema().catalog();
-    boolean hasEffect = false;
+    boolean hasLastingEffect = false;
     try {
       application.run();
-      hasEffect = !TemporaryChanges.haveSameContent(before, changes.getSchema().catalog());
+      TemporaryChanges effect = TemporaryChanges.findBetween(before, changes.getSchema().catalog());
+      hasLastingEffect =
+          effect == null ? !changes.getTransaction().hasSavepoint() : !effect.isEmpty();
     } finally {
-      if (!hasEffect) {
+      if (!hasLastingEffect) {
         reads.addIneffectiveChange(change, changes.getBase().catalog());
       }
     }
@@ -99,7 +104,7 @@ final class TransactionChanges {
   SchemaTransaction beginUnlocked(KvTransaction transaction, boolean isNested) {
     boolean isOutdated = catalog.isOutdated();
     SchemaTransaction changes = findOrCreateChanges(transaction);
-    if (!tryAdvance(changes, isNested) && isOutdated) {
+    if ((isOutdated || !mayReadSnapshot(changes)) && !tryAdvance(changes, isNested) && isOutdated) {
       throw TransactionCatalog.createOutdatedError();
     }
     catalog.setChanges(changes);
@@ -109,7 +114,10 @@ final class TransactionChanges {
   /** Moves unlocked changes to the cached catalog if possible. No statement may be running. */
   void followCache() {
     SchemaTransaction changes = catalog.findChanges();
-    if (changes != null && !changes.isLocked() && tryAdvance(changes, false)) {
+    if (changes != null
+        && !changes.isLocked()
+        && !mayReadSnapshot(changes)
+        && tryAdvance(changes, false)) {
       catalog.setChanges(changes);
     }
   }
@@ -127,6 +135,7 @@ final class TransactionChanges {
   private SchemaTransaction lockCatalog(KvTransaction transaction, Activity activity) {
     SchemaTransaction changes = findOrCreateChanges(transaction);
     if (!changes.isLocked()) {
+      Catalog base = changes.getBase().catalog();
       // A client that has seen results of its changes cannot be replayed, so it keeps the lock.
       ReadMode mode =
           catalog.isSingleStatement() || options.mayDeferChecks()
@@ -140,6 +149,9 @@ final class TransactionChanges {
         throw new RetryTransactionException("the schema changed during the transaction");
       }
       reads.tryAdvanceTo(changes.getBase().catalog());
+      if (activity != Activity.ENDED) {
+        validateSnapshotSince(base, changes);
+      }
       catalog.setChanges(changes);
     }
     return changes;
@@ -159,10 +171,31 @@ final class TransactionChanges {
       return false;
     }
     comparedVersion = isNested ? comparedVersion : newer.version();
-    return canContinueIn(
-            changes, newer, isNested ? Activity.IN_STATEMENT : Activity.BETWEEN_STATEMENTS)
-        && reads.tryAdvanceTo(newer)
-        && changes.tryRebase(cached);
+    Catalog base = changes.getBase().catalog();
+    boolean isAdvanced =
+        canContinueIn(
+                changes, newer, isNested ? Activity.IN_STATEMENT : Activity.BETWEEN_STATEMENTS)
+            && reads.tryAdvanceTo(newer)
+            && changes.tryRebase(cached);
+    if (isAdvanced) {
+      validateSnapshotSince(base, changes);
+    }
+    return isAdvanced;
+  }
+
+  /** Such a transaction stays with the catalog of its snapshot for as long as it can. */
+  private static boolean mayReadSnapshot(SchemaTransaction changes) {
+    return !changes.getTransaction().getPrivateScope().isClosed();
+  }
+
+  /** A snapshot may lack the rows of the permanent changes that have followed {@code earlier}. */
+  private void validateSnapshotSince(Catalog earlier, SchemaTransaction changes) {
+    Catalog base = changes.getBase().catalog();
+    if (base.version() != earlier.version()
+        && reads.reliesOnFences()
+        && TemporaryChanges.findBetween(earlier, base) == null) {
+      changes.getTransaction().getPrivateScope().close();
+    }
   }
 
   /** Returns whether no fence up to {@code newer} would reject what the transaction has begun. */

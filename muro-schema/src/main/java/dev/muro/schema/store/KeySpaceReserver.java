@@ -1,7 +1,9 @@
 package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DumpedPlacement;
 import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.BytesReader;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -49,6 +51,21 @@ public final class KeySpaceReserver {
             result.views(),
             result.objects()),
         target.fillValues());
+  }
+
+  /**
+   * Returns whether {@code edited} changes a table with a placement constraint. The allocator
+   * leaves the group of its uncommitted key spaces alone only if those are not reserved.
+   */
+  public boolean changesConstrainedTable(Catalog catalog, Catalog edited) {
+    return edited.tables().values().stream()
+        .filter(table -> !table.equals(catalog.tables().get(table.id())))
+        .anyMatch(
+            table ->
+                DumpedPlacement.findIn(table).isPresent()
+                    || TablePlacement.findEffective(edited, table)
+                        .filter(placement -> !placement.allowedSites().isEmpty())
+                        .isPresent());
   }
 
   /** Returns whether a restore has reset the counter, which could then repeat these key spaces. */

@@ -25,6 +25,11 @@ public final class PrivateScope {
     return privateKeys != null && !isClosed;
   }
 
+  /** Returns whether the scope can never be open again. */
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   /** Returns whether the scope is open, and {@code key} is read at the snapshot. */
   public boolean isSnapshotKey(Bytes key) {
     Predicate<Bytes> isPrivate = privateKeys;
