@@ -88,6 +88,22 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "overloaded-regproc-is-accepted", message = ANSWER + "charge")
+  void overloadedNameIsNoRegproc() {
+    first.runSetup(
+        "BEGIN",
+        "CREATE FUNCTION charge(int) RETURNS int RETURN 1",
+        "CREATE FUNCTION charge(text) RETURNS int RETURN 1");
+    first.assertSameAnswer("SELECT 'charge'::regproc::text");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "system-row-type-is-anonymous", message = ANSWER + "record")
+  void rowOfASystemRelationHasItsType() {
+    first.assertSameAnswer("SELECT pg_typeof(n)::text FROM pg_namespace n LIMIT 1");
+  }
+
+  @Test
   @ExpectedFailure(bug = "insert-blocks-writers-of-read-rows", message = ANSWER + "error 55P03")
   void insertBlocksNoUpdateOfAColumnThatItRead() {
     first.runSetup("BEGIN", "INSERT INTO cards SELECT id, NULL FROM accounts WHERE balance <> 0");

@@ -30,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record InvalidIndexScanner(
     TableReader reader, TableDescriptor table, IndexDescriptor index) {
+  static boolean needsScan(IndexDescriptor index) {
+    return !index.isValid() || (index.unique() && index.hasOutdatedMatches());
+  }
+
   /** Checks {@code newRows}, which have replaced {@code oldRows}, against each invalid index. */
   static void checkWrite(
       TableReader reader,
@@ -38,7 +42,7 @@ public record InvalidIndexScanner(
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows) {
     for (IndexDescriptor index : table.indexes()) {
-      if (!index.isValid()) {
+      if (needsScan(index)) {
         new InvalidIndexScanner(reader, table, index)
             .checkRows(
                 oldRows.isEmpty()

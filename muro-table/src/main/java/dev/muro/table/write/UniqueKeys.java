@@ -51,7 +51,7 @@ public final class UniqueKeys {
       TableDescriptor table,
       IndexDescriptor index,
       List<@Nullable Object[]> rows) {
-    if (!index.isValid()) {
+    if (InvalidIndexScanner.needsScan(index)) {
       return new InvalidIndexScanner(reader, table, index).lockRows(rows);
     }
     List<IndexRange> ranges = new ArrayList<>();
