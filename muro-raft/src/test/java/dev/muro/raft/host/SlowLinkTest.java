@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
 import dev.muro.raft.core.Leader;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,25 @@ final class SlowLinkTest {
 
     cluster.runUntil(() -> !leader.equals(cluster.findLeaseHolder(ROOT)), ofSeconds(2));
     cluster.commitWrite(ROOT, TIMEOUT.multipliedBy(3));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "slow-link-delays-refusal", message = "lease holder 2 s after the cut")
+  void leaseEndsInTimeAfterACutThatSparesMessagesInFlight() {
+    setRoundTrip(4400);
+    cluster.runFor(ofSeconds(60));
+    NodeId leader = cluster.findLeaseHolder(ROOT);
+    assertThat(leader).isNotNull();
+
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, destination, _, _) -> source.equals(leader) || destination.equals(leader));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(cluster.findLeaseHolder(ROOT))
+        .as("lease holder 2 s after the cut")
+        .isNotEqualTo(leader);
   }
 
   @Test
