@@ -33,7 +33,7 @@ class UnlockedChangeTest extends ClusterTestBase {
 
   @BeforeAll
   static void createRole() throws SQLException {
-    cluster.executeWhenAvailable(0, "CREATE ROLE guest");
+    cluster.executeWhenAvailable(0, "CREATE ROLE guest; CREATE ROLE auditor");
   }
 
   @BeforeEach
@@ -235,6 +235,7 @@ class UnlockedChangeTest extends ClusterTestBase {
           DROP TABLE cards | CREATE VIEW fees AS TABLE cards
           ALTER TABLE accounts DROP balance | CREATE VIEW fees AS TABLE accounts
           DROP ROLE visitor | CREATE ROLE visitor
+          DROP ROLE auditor | GRANT SELECT ON cards TO auditor
           CREATE TABLE t (); SELECT count(*) FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
           CREATE TEMP TABLE t (); SELECT FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
           CREATE TABLE t (); TABLE rates | CREATE OR REPLACE VIEW rates AS SELECT 6 AS rate

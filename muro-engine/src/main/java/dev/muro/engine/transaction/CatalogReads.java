@@ -130,7 +130,9 @@ final class CatalogReads {
     if (change instanceof BoundStatement.ObjectChange) {
       addRoles(base);
     }
-    if (ineffectiveChanges.size() < MAX_QUERY_COUNT) {
+    // The grants that keep a role from being dropped can be on any object.
+    if (ineffectiveChanges.size() < MAX_QUERY_COUNT
+        && !change.getCommandTag().equals("DROP ROLE")) {
       ineffectiveChanges.add(new IneffectiveChange(change, base));
     } else {
       readSet.addWholeCatalog(base);
