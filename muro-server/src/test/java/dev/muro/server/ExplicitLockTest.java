@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.server.differential.SqlClient;
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -170,7 +171,7 @@ class ExplicitLockTest extends ClusterTestBase {
   }
 
   @Test
-  void waitingTruncationBlocksOnlyNewLocksOfItsTable() throws Exception {
+  void waitingTruncationBlocksNobody() throws Exception {
     executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
     Future<List<String>> truncation = executor.submit(() -> executeOther("TRUNCATE jobs"));
     try (Connection third = cluster.connect(2)) {
@@ -183,7 +184,7 @@ class ExplicitLockTest extends ClusterTestBase {
       assertThat(
               TestCluster.executeSql(
                   third, "BEGIN", "SELECT id FROM jobs WHERE id = 2 FOR UPDATE SKIP LOCKED"))
-          .isEmpty();
+          .containsExactly("2");
       TestCluster.executeSql(third, "ROLLBACK");
     }
 
@@ -192,6 +193,14 @@ class ExplicitLockTest extends ClusterTestBase {
 
     truncation.get();
     assertThat(executeSql("SELECT count(*) FROM jobs")).containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "schema-change-ignores-explicit-locks", message = "schema changed")
+  void newReferenceFailsNoHolderOfItsParent() throws SQLException {
+    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+    executeOther("CREATE TABLE runs (job_id int REFERENCES jobs)", "DROP TABLE runs");
+    executeSql("UPDATE jobs SET run_count = 1 WHERE id = 1", "COMMIT");
   }
 
   @Test

@@ -41,8 +41,8 @@ final class ExplicitLockWaits {
   }
 
   /**
-   * Waits until only {@code transaction} has explicit locks on the tables of {@code before} that
-   * {@code after} replaces. New ones then wait for it.
+   * Waits for the present holders of explicit locks on the tables of {@code before} that {@code
+   * after} replaces.
    */
   static void awaitHolders(KvTransaction transaction, Catalog before, Catalog after) {
     List<ReadRequest> scans =

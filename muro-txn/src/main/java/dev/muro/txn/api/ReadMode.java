@@ -21,8 +21,8 @@ public sealed interface ReadMode {
   record NoWait() implements ReadMode {}
 
   /**
-   * Reads nothing, for {@link KvTransaction#lockSpans}. It waits until no other transaction has an
-   * {@link Explicit} lock there. New ones then wait for this transaction, unless they wound it.
+   * Reads nothing, for {@link KvTransaction#lockSpans}. It waits for the present holders of {@link
+   * Explicit} locks there, and blocks nobody.
    */
   record Exclusion() implements ReadMode {}
 

@@ -22,8 +22,6 @@ public final class LockHolder {
   /** The locks that a request conflicts with. */
   enum RequestKind {
     ORDINARY,
-    /** Also waits for exclusions. */
-    EXPLICIT,
     /** Waits only for explicit locks. */
     EXCLUSION
   }
@@ -68,8 +66,8 @@ public final class LockHolder {
   /** That of the latest request. */
   RequestKind requestKind = RequestKind.ORDINARY;
 
-  /** The locks of its exclusions, which no savepoint shortens. */
-  Set<Lock> excludedLocks = Set.of();
+  /** Its exclusion ignores later holders, which could otherwise starve it. */
+  long lastAwaitedGrantId;
 
   /** Whether it has or awaits an explicit lock. */
   private boolean isExplicit;
@@ -131,14 +129,8 @@ public final class LockHolder {
     return isExplicit;
   }
 
-  void markExplicit() {
+  public void markExplicit() {
     isExplicit = true;
-  }
-
-  /** Precedes a request for explicit locks. */
-  public void beginExplicitRequest() {
-    markExplicit();
-    requestKind = RequestKind.EXPLICIT;
   }
 
   /** Replaces the locks that {@link #hasRestoredLock} finds. Each list must be normalized. */

@@ -61,9 +61,6 @@ public final class LockTable {
   /** The explicit ones among {@link #heldLocks}. */
   private final LockIndex explicitLocks = new LockIndex();
 
-  /** The spans that schema changes have reserved against new explicit locks. */
-  private final LockIndex exclusions = new LockIndex();
-
   /** The holders that may have a shared lock on only some fields. */
   private final Set<LockHolder> fieldReaders = new HashSet<>();
 
@@ -125,33 +122,21 @@ public final class LockTable {
     locks.forEach(lock -> explicitLocks.addLock(holder, lock));
   }
 
-  /**
-   * Makes later requests for explicit locks wait for {@code locks}, and the next request of {@code
-   * holder} wait only for the present ones.
-   */
-  public void beginExclusion(LockHolder holder, List<Lock> locks) {
+  /** Makes the next request of {@code holder} wait only for the present holders' explicit locks. */
+  public void beginExclusion(LockHolder holder) {
     holder.requestKind = RequestKind.EXCLUSION;
-    holder.excludedLocks = new LinkedHashSet<>(holder.excludedLocks);
-    holder.excludedLocks.addAll(locks);
-    locks.forEach(lock -> exclusions.addLock(holder, lock));
+    if (holder.awaitedLocks.isEmpty()) {
+      holder.lastAwaitedGrantId = lastGrantId;
+    }
   }
 
   /** Returns the holders for which the latest request of {@code holder} must wait. */
   Set<LockHolder> findConflicts(LockHolder holder, List<Lock> locks) {
-    if (holder.requestKind == RequestKind.EXCLUSION) {
-      return explicitLocks.findConflicts(holder, locks);
+    if (holder.requestKind != RequestKind.EXCLUSION) {
+      return heldLocks.findConflicts(holder, locks);
     }
-    Set<LockHolder> conflicts = heldLocks.findConflicts(holder, locks);
-    if (holder.requestKind == RequestKind.EXPLICIT) {
-      for (LockHolder other : exclusions.findConflicts(holder, locks)) {
-        // A holder for which the exclusion waits must be able to end.
-        if (!explicitLocks
-            .findConflicts(other, List.copyOf(other.excludedLocks))
-            .contains(holder)) {
-          conflicts.add(other);
-        }
-      }
-    }
+    Set<LockHolder> conflicts = explicitLocks.findConflicts(holder, locks);
+    conflicts.removeIf(other -> other.firstGrantId > holder.lastAwaitedGrantId);
     return conflicts;
   }
 
@@ -343,7 +328,6 @@ public final class LockTable {
     if (holder.prepared || holder.savepointNumber == 0 || !holder.getStagedSpans().isEmpty()) {
       return;
     }
-    exclusions.removeSavepointLocks(holder, released);
     if (heldLocks.removeSavepointLocks(holder, released)) {
       explicitLocks.removeSavepointLocks(holder, released);
       holder.grantId = ++lastGrantId;
@@ -361,7 +345,6 @@ public final class LockTable {
     holders.remove(holder.getContender().id());
     heldLocks.removeLocks(holder);
     explicitLocks.removeLocks(holder);
-    exclusions.removeLocks(holder);
     fieldReaders.remove(holder);
     releaseListener.accept(holder);
     passOnReleasedLocks(holder, stopWaiting(holder));
@@ -484,8 +467,7 @@ public final class LockTable {
     Lock lock = toQueueKey(request.locks().getFirst());
     if (request.locks().size() > 1
         || !lock.conflictsWith(lock)
-        || holder.requestKind == RequestKind.EXCLUSION
-        || blocker.excludedLocks.stream().anyMatch(lock::conflictsWith)) {
+        || holder.requestKind == RequestKind.EXCLUSION) {
       return blocker;
     }
     NavigableSet<LockHolder> queue =

@@ -404,10 +404,7 @@ public sealed interface Request {
    */
   record ReportVotes(GroupId group, CommitId id, long timestamp) implements ToGroup {}
 
-  /**
-   * Waits until no other transaction has an explicit lock in {@code spans}, and makes new ones wait
-   * while {@code contender} has its locks. From protocol 9 on.
-   */
+  /** Waits for the present holders of explicit locks in {@code spans}. From protocol 9 on. */
   record ExcludeExplicitLocks(
       GroupId group, long schemaVersion, Contender contender, List<Span> spans) implements ToGroup {
     @Override

@@ -90,7 +90,7 @@ public final class LockingService {
           if (request.mode() == Request.LockedRead.Mode.FIRST_CHAINED) {
             holder.forbidWounding();
           } else if (request.mode().isExplicit()) {
-            holder.beginExplicitRequest();
+            holder.markExplicit();
           }
         },
         holder -> {
@@ -122,7 +122,7 @@ public final class LockingService {
         requested,
         /* keepsPosition= */ false,
         call,
-        holder -> locks.beginExclusion(holder, requested),
+        locks::beginExclusion,
         _ -> call.sendReply(new Response.Done()));
   }
 
