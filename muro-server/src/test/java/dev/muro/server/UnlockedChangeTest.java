@@ -278,6 +278,21 @@ class UnlockedChangeTest extends ClusterTestBase {
     runRequest("DO $$ BEGIN CREATE TABLE loans (id int); END $$; COMMIT");
   }
 
+  @Test
+  @ExpectedFailure(bug = "temporary-commit-aborts-migration", message = "error 40001")
+  void commitOfATemporaryTableAbortsNoMigrationThatWaitsForItsRow() throws Exception {
+    runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM accounts FOR UPDATE");
+    try (SqlClient migration = cluster.connectClient(2)) {
+      migration.runRequest("BEGIN; CREATE TABLE loans (id int)");
+      CompletableFuture<String> response =
+          CompletableFuture.supplyAsync(
+              () -> migration.runRequest("SELECT FROM accounts FOR UPDATE; COMMIT"));
+      awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+
+      assertThat(client.runRequest("COMMIT") + response.join()).doesNotContain("error ");
+    }
+  }
+
   private String runRequest(String sql) {
     String response = client.runRequest(sql);
     assertThat(response).as(sql).doesNotContain("error ");
