@@ -104,6 +104,21 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "system-row-type-is-anonymous", message = ANSWER + "record")
+  void recordVariableHasTheTypeOfItsRow() {
+    first.runSetup(
+        "BEGIN",
+        "CREATE FUNCTION get_type(a accounts) RETURNS text LANGUAGE plpgsql AS 'DECLARE r record; BEGIN r := a; RETURN pg_typeof(r); END'");
+    first.assertSameAnswer("SELECT get_type(ROW(1, 1)::accounts)");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "system-index-is-no-regclass", message = ANSWER + "error 42P01")
+  void systemIndexIsARegclass() {
+    first.assertSameAnswer("SELECT 'pg_class_oid_index'::regclass::text");
+  }
+
+  @Test
   @ExpectedFailure(bug = "insert-blocks-writers-of-read-rows", message = ANSWER + "error 55P03")
   void insertBlocksNoUpdateOfAColumnThatItRead() {
     first.runSetup("BEGIN", "INSERT INTO cards SELECT id, NULL FROM accounts WHERE balance <> 0");
