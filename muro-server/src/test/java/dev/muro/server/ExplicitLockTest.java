@@ -171,6 +171,22 @@ class ExplicitLockTest extends ClusterTestBase {
   }
 
   @Test
+  void clauseOfASubqueryAppliesToItsOwnTablesUnderAnOuterOne() throws SQLException {
+    executeSql("SET lock_timeout = '5s'", "CREATE TABLE queues AS SELECT 1 AS id");
+    executeOther(
+        "BEGIN",
+        "SELECT * FROM (SELECT j.id FROM jobs j, queues WHERE j.id = 1 FOR UPDATE OF j) s FOR SHARE");
+
+    assertThat(executeSql("TABLE queues FOR SHARE NOWAIT")).containsExactly("1");
+    assertSqlState("55P03", "TABLE queues FOR UPDATE NOWAIT");
+    assertSqlState("55P03", "SELECT FROM jobs WHERE id = 1 FOR SHARE NOWAIT");
+    assertThat(
+            executeSql(
+                "SELECT * FROM (SELECT id FROM jobs j ORDER BY id LIMIT 1 FOR UPDATE OF j SKIP LOCKED) s FOR UPDATE"))
+        .containsExactly("2");
+  }
+
+  @Test
   void waitingTruncationBlocksNobody() throws Exception {
     executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
     Future<List<String>> truncation = executor.submit(() -> executeOther("TRUNCATE jobs"));

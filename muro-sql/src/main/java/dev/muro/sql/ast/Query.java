@@ -39,23 +39,42 @@ public record Query(
    *
    * @param sharesKey whether it is FOR KEY SHARE
    * @param tables the names after OF; empty means every table in FROM
+   * @param inherited the clause of an enclosing query, which applies to every table in FROM
    */
   public record Locking(
-      boolean exclusive, boolean sharesKey, List<String> tables, LockWaitPolicy waitPolicy) {
-    /** Returns the stronger of this clause and that of its subquery, {@code inner}. */
-    public Locking combineWith(@Nullable Locking inner) {
-      if (inner == null) {
-        return this;
+      boolean exclusive,
+      boolean sharesKey,
+      List<String> tables,
+      LockWaitPolicy waitPolicy,
+      @Nullable Locking inherited) {
+    /** Returns the strongest mode and policy of the clauses for {@code alias}, or null. */
+    public @Nullable Locking resolveFor(String alias) {
+      if (!tables.isEmpty() && !tables.contains(alias)) {
+        return inherited;
       }
-      boolean keepsPolicy =
-          !inner.tables.isEmpty()
-              || inner.waitPolicy == LockWaitPolicy.WAIT
-              || waitPolicy == LockWaitPolicy.NOWAIT;
+      if (inherited == null) {
+        return new Locking(exclusive, sharesKey, List.of(), waitPolicy, null);
+      }
+      boolean inheritsPolicy =
+          waitPolicy == LockWaitPolicy.WAIT || inherited.waitPolicy == LockWaitPolicy.NOWAIT;
       return new Locking(
-          exclusive || inner.exclusive,
-          sharesKey && inner.sharesKey,
-          tables,
-          keepsPolicy ? waitPolicy : inner.waitPolicy);
+          exclusive || inherited.exclusive,
+          sharesKey && inherited.sharesKey,
+          List.of(),
+          inheritsPolicy ? inherited.waitPolicy : waitPolicy,
+          null);
+    }
+
+    /** Returns this clause below {@code outer}, a result of {@link #resolveFor}. */
+    public Locking withInherited(Locking outer) {
+      return new Locking(exclusive, sharesKey, tables, waitPolicy, outer);
+    }
+
+    /** Returns this clause with a wait in place of SKIP LOCKED. */
+    public Locking withoutSkipping() {
+      return waitPolicy == LockWaitPolicy.SKIP_LOCKED
+          ? new Locking(exclusive, sharesKey, tables, LockWaitPolicy.WAIT, inherited)
+          : this;
     }
   }
 

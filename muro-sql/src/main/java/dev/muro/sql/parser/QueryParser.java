@@ -143,7 +143,7 @@ final class QueryParser {
     } else if (tokens.accept("skip", "locked")) {
       waitPolicy = LockWaitPolicy.SKIP_LOCKED;
     }
-    return new Query.Locking(exclusive, sharesKey, tables, waitPolicy);
+    return new Query.Locking(exclusive, sharesKey, tables, waitPolicy, null);
   }
 
   private Query.Body parseUnion() {

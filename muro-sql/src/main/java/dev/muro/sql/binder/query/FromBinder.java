@@ -308,14 +308,13 @@ public final class FromBinder {
     Query query = item.query();
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
-      lock = lock.combineWith(query.locking());
-      // The join would take a row that its subquery has skipped for a missing one.
-      LockWaitPolicy waitPolicy =
-          isNullable && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED
-              ? LockWaitPolicy.WAIT
-              : lock.waitPolicy();
-      Query.Locking inherited =
-          new Query.Locking(lock.exclusive(), lock.sharesKey(), List.of(), waitPolicy);
+      Query.Locking own = query.locking();
+      if (isNullable) {
+        // The join would take a row that its subquery has skipped for a missing one.
+        lock = lock.withoutSkipping();
+        own = own == null ? null : own.withoutSkipping();
+      }
+      Query.Locking inherited = own == null ? lock : own.withInherited(lock);
       query =
           new Query(
               query.with(),
@@ -478,10 +477,7 @@ public final class FromBinder {
   }
 
   private Query.@Nullable Locking findLocking(FromItem.Alias alias) {
-    return locking != null
-            && (locking.tables().isEmpty() || locking.tables().contains(alias.name()))
-        ? locking
-        : null;
+    return locking == null ? null : locking.resolveFor(alias.name());
   }
 
   static FromItem.Alias getAlias(FromItem.@Nullable Alias alias, String defaultName) {
