@@ -10,4 +10,4 @@
 - **Failed attempt for `statement_timeout`** (ee57637e, reverted): the same replay for the last half of the timeout, under the running deadline. The test passed, but the tester of the changes found two worse bugs.
   A batch of 60 distant increments got its lock in time, and then timed out in its replay. And a handler caught the shortened wait for an advisory lock as 55P03, so its batch committed without that lock.
 - **Still open:** 57014, 57P03 and 40003. The last two cannot be replayed.
-- **Test:** `OpenSessionBugsTest.timeoutOfDeferredWriteArrivesAtThatWrite`. `statementTimeoutOfDeferredWriteArrivesAtThatWrite` is an expected failure.
+- **Test:** `OpenSessionBugsTest.timeoutOfDeferredWriteArrivesAtThatWrite`. `statementTimeoutOfDeferredWriteArrivesAtThatWrite` and `cancellationOfDeferredWriteArrivesAtThatWrite` are expected failures.

@@ -186,6 +186,33 @@ class ExplicitLockTest extends ClusterTestBase {
         .containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "COMMIT"})
+  void readOnlyHolderIsToldOfATruncation(String nextStatement) throws Exception {
+    lockDuringCommitOfTruncation("BEGIN READ ONLY", "LOCK jobs IN SHARE MODE");
+    assertSqlState("40001", nextStatement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK jobs IN SHARE MODE", "SELECT FROM jobs WHERE id = 1 FOR UPDATE"})
+  void commitOfAHolderFailsAfterATruncation(String lock) throws Exception {
+    lockDuringCommitOfTruncation("BEGIN", lock);
+    assertSqlState("40001", "COMMIT");
+  }
+
+  /** The commit waits only for an earlier holder, and so replaces the table of {@code lock}. */
+  private void lockDuringCommitOfTruncation(String begin, String lock) throws Exception {
+    executeOther("BEGIN", "TRUNCATE jobs");
+    try (Connection earlier = cluster.connect(2)) {
+      TestCluster.executeSql(earlier, "BEGIN", "SELECT FROM jobs WHERE id = 2 FOR SHARE");
+      Future<List<String>> commit = executor.submit(() -> executeOther("COMMIT"));
+      awaitRow("SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'");
+      executeSql(begin, lock);
+      TestCluster.executeSql(earlier, "ROLLBACK");
+      commit.get();
+    }
+  }
+
   @Test
   void waitingTruncationBlocksNobody() throws Exception {
     executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");

@@ -3,6 +3,8 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.testing.ExpectedFailure;
+import java.sql.Connection;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 /** Where a session still answers otherwise than PostgreSQL. */
@@ -50,6 +52,26 @@ class OpenSessionBugsTest extends WireTestBase {
     runBatch("SET statement_timeout = 500");
     String credit = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
     assertThat(runBatch(credit + 1, credit + 3)).isEqualTo("tag(UPDATE 1) error(57014) ready(I)");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "commit-error-at-earlier-write",
+      message = "but was: .error.57014. ready.I.")
+  void cancellationOfDeferredWriteArrivesAtThatWrite() throws Exception {
+    executeSql(LOCK_LAST_ROW);
+    String credit = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
+    FutureTask<String> results = new FutureTask<>(() -> runBatch(credit + 1, credit + 3));
+    Thread.startVirtualThread(results);
+    try (Connection observer = cluster.connect(3)) {
+      String cancel =
+          "SELECT pg_cancel_backend(pid) FROM pg_stat_activity"
+              + " WHERE cardinality(pg_blocking_pids(pid)) > 0";
+      while (TestCluster.executeSql(observer, cancel).isEmpty()) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(results.get()).isEqualTo("tag(UPDATE 1) error(57014) ready(I)");
   }
 
   @Test
