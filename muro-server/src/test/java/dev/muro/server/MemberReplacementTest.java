@@ -14,12 +14,15 @@ import dev.muro.server.membership.ClusterJoin;
 import dev.muro.server.membership.KeyReplacement;
 import dev.muro.server.membership.MemberDeparture;
 import dev.muro.server.membership.MembershipProtocol;
+import dev.muro.server.membership.NodeDescription;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -152,6 +155,45 @@ class MemberReplacementTest {
       assertThat(departure.decommissionMembers().listCurrentMembers())
           .extracting(Member::name)
           .containsExactly("s0-1", "s1-1", "s2-1");
+    }
+  }
+
+  /** The repetition is cancelled after the revocation, since the next step takes 135 s. */
+  @Test
+  @ExpectedFailure(
+      bug = "repeated-decommission-counts-stopped-node",
+      message = "the repeated decommission.*no node that answers reaches most members")
+  void repeatedDecommissionRevokesItsStoppedNodeAfterACrash() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4)) {
+      cluster.executeWhenAvailable(0, "CALL muro.pause_allocator()");
+      cluster.stopNode(3);
+      // The failed response ends the first command between the node's stop and its revocation.
+      cluster.startNode(
+          3,
+          () -> {
+            throw new IllegalStateException("injected failure of s3-1's exit");
+          });
+      assertThatThrownBy(
+              new MemberDeparture(cluster.openSession(), "s3", _ -> {})::decommissionMembers)
+          .hasMessageContaining("injected failure");
+      cluster.stopNode(3);
+      cluster.stopNode(2);
+      while (MembershipProtocol.describeNodes(cluster.openSession()).responses().values().stream()
+          .anyMatch(NodeDescription::reachesMajority)) {
+        Thread.sleep(100);
+      }
+      MemberDeparture repetition =
+          new MemberDeparture(
+              cluster.openSession(),
+              "s3",
+              progress -> {
+                if (progress.startsWith("waiting until")) {
+                  throw new CancellationException();
+                }
+              });
+
+      assertThatThrownBy(repetition::decommissionMembers, "the repeated decommission")
+          .isInstanceOf(CancellationException.class);
     }
   }
 
