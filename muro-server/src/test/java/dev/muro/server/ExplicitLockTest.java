@@ -214,6 +214,15 @@ class ExplicitLockTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "undone-validation-keeps-row-locks", message = "could not obtain lock")
+  void undoneValidationKeepsNoRowLocked() throws SQLException {
+    executeOther(
+        "BEGIN",
+        "DO $$ BEGIN ALTER TABLE jobs ADD CHECK (id < 0); EXCEPTION WHEN OTHERS THEN NULL; END $$");
+    executeSql("SELECT FROM jobs WHERE id = 3 FOR UPDATE NOWAIT");
+  }
+
+  @Test
   void waitingTruncationBlocksNobody() throws Exception {
     executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
     Future<List<String>> truncation = executor.submit(() -> executeOther("TRUNCATE jobs"));
