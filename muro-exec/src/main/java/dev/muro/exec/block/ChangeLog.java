@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +23,12 @@ final class ChangeLog implements StoreListener {
   private record Entry(
       @Nullable Change write, @Nullable Span span, @Nullable Entry next, long stackBytes) {}
 
+  /**
+   * Both fields change atomically, so a write is queued before a higher sequence is taken.
+   * Otherwise a patch could lack a write that the index then forgets because of its lower sequence.
+   */
+  private record State(long sequence, @Nullable Entry top) {}
+
   /** A longer entry is read from the store again. */
   private static final int MAX_KEPT_ENTRY_BYTES = 1024;
 
@@ -31,19 +36,18 @@ final class ChangeLog implements StoreListener {
 
   private final long maxQueuedBytes;
 
-  private final AtomicLong sequence = new AtomicLong();
-
   /** Sorted. Writes to other key spaces cost one binary search. */
   private volatile int[] trackedKeySpaces = {};
 
-  private final AtomicReference<@Nullable Entry> top = new AtomicReference<>();
+  private final AtomicReference<State> state = new AtomicReference<>(new State(0, null));
 
   ChangeLog(long maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
+  /** Returns a new sequence. Every write with a lower one is already queued or taken. */
   long takeSequence() {
-    return sequence.incrementAndGet();
+    return state.updateAndGet(old -> new State(old.sequence() + 1, old.top())).sequence();
   }
 
   void setTrackedKeySpaces(int[] sortedKeySpaces) {
@@ -59,24 +63,29 @@ final class ChangeLog implements StoreListener {
   public void recordWrite(Bytes key, Bytes storedEntry) {
     if (key.length() >= StorageKeys.KEY_SPACE_BYTES
         && Arrays.binarySearch(trackedKeySpaces, StorageKeys.getKeySpaceId(key)) >= 0) {
-      Entry last = top.get();
-      boolean keepsEntry =
-          storedEntry.length() <= MAX_KEPT_ENTRY_BYTES
-              && (last == null || last.stackBytes() < maxQueuedBytes / 2);
-      Change write = new Change(key, keepsEntry ? storedEntry : null, sequence.get());
-      pushEntry(write, null, write.estimateHeapBytes());
+      state.updateAndGet(
+          old -> {
+            Entry last = old.top();
+            boolean keepsEntry =
+                storedEntry.length() <= MAX_KEPT_ENTRY_BYTES
+                    && (last == null || last.stackBytes() < maxQueuedBytes / 2);
+            Change write = new Change(key, keepsEntry ? storedEntry : null, old.sequence());
+            return pushEntry(old, write, null, write.estimateHeapBytes());
+          });
     }
   }
 
   @Override
   public void recordReplacement(Span span) {
-    pushEntry(null, span, (long) span.start().length() + span.end().length());
+    state.updateAndGet(
+        old -> pushEntry(old, null, span, (long) span.start().length() + span.end().length()));
   }
 
   /** Removes and returns the queued changes. Every view that is requested later contains them. */
   Changes takeChanges() {
     Changes taken = new Changes(new ArrayList<>(), new ArrayList<>());
-    for (Entry entry = top.getAndSet(null); entry != null; entry = entry.next()) {
+    Entry top = state.getAndUpdate(old -> new State(old.sequence(), null)).top();
+    for (Entry entry = top; entry != null; entry = entry.next()) {
       if (entry.write() != null) {
         taken.writes().add(entry.write());
       } else if (entry.span() != null) {
@@ -87,13 +96,13 @@ final class ChangeLog implements StoreListener {
     return taken;
   }
 
-  private void pushEntry(@Nullable Change write, @Nullable Span span, long sizeBytes) {
-    top.updateAndGet(
-        next -> {
-          long stackBytes = (next == null ? 0 : next.stackBytes()) + ENTRY_BYTES + sizeBytes;
-          return stackBytes > maxQueuedBytes
-              ? new Entry(null, Span.ALL, null, ENTRY_BYTES)
-              : new Entry(write, span, next, stackBytes);
-        });
+  private State pushEntry(State old, @Nullable Change write, @Nullable Span span, long sizeBytes) {
+    Entry next = old.top();
+    long stackBytes = (next == null ? 0 : next.stackBytes()) + ENTRY_BYTES + sizeBytes;
+    return new State(
+        old.sequence(),
+        stackBytes > maxQueuedBytes
+            ? new Entry(null, Span.ALL, null, ENTRY_BYTES)
+            : new Entry(write, span, next, stackBytes));
   }
 }
