@@ -357,9 +357,7 @@ public final class SchemaTransaction {
     detachChildren(change, context);
     RewriteTarget target =
         allocateKeySpaces(
-            createEditor(
-                    current.catalog(),
-                    notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()))
+            createEditor(current.catalog(), notice -> notice.sendTo(context.getEvaluationContext()))
                 .applyChange(change),
             catalog -> createEditor(catalog, _ -> {}).applyChange(change));
     if (change instanceof BoundStatement.CreateTable create

@@ -288,7 +288,8 @@ public final class Binder {
             hasQuery ? variables : null,
             session);
     BindContext context = new BindContext(resolver, List.of(), new TimeLiterals(session));
-    new SchemaPrivileges(new AccessContext(context, session)).checkStatement(statement, change);
+    new SchemaPrivileges(new AccessContext(context, session, _ -> {}))
+        .checkStatement(statement, change);
     return change;
   }
 

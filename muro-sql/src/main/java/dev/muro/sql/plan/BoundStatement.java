@@ -18,6 +18,8 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.types.DomainType;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
@@ -378,7 +380,16 @@ public record BoundStatement(
   public sealed interface TableRewrite extends SchemaChange {}
 
   /** A message for the client, such as that of IF EXISTS. */
-  public record Notice(SqlState sqlState, String message) {}
+  public record Notice(SqlState sqlState, String message) {
+    /** Sends it to the client of {@code session}, if any. Class 01 has the warnings. */
+    public void sendTo(EvaluationContext session) {
+      SessionAccess client = session.findAttachment(SessionAccess.class);
+      if (client != null) {
+        String code = sqlState.getCode();
+        client.sendNotice(code.startsWith("01") ? "WARNING" : "NOTICE", code, message);
+      }
+    }
+  }
 
   /**
    * ALTER TABLE.

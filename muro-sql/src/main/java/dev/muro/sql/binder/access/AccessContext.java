@@ -12,34 +12,39 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** The catalog that a statement about privileges changes, and the {@code session} that runs it. */
-public record AccessContext(BindContext binding, EvaluationContext session) {
+/**
+ * The catalog that a statement about privileges changes, and the {@code session} that runs it. A
+ * change is also applied for predictions, which discard its {@code notices}.
+ */
+public record AccessContext(
+    BindContext binding, EvaluationContext session, Consumer<BoundStatement.Notice> notices) {
   /**
    * Returns the change that applies {@code statement}, with all checks, to the catalog of {@code
    * binding}.
    */
   public static BoundStatement.SchemaChange bindChange(
       Statement.ChangeAccess statement, BindContext binding) {
-    AccessContext context = new AccessContext(binding, binding.getTimeLiterals().getSession());
+    EvaluationContext session = binding.getTimeLiterals().getSession();
     return new BoundStatement.ObjectChange(
         statement.commandTag(),
         List.of(
-            (_, _) ->
-                switch (statement.change()) {
-                  case AccessChange.RoleChange change ->
-                      new RoleEditor(context).applyChange(change).storeIn(context.getCatalog());
-                  case AccessChange.CreateSchema change ->
-                      new SchemaEditor(context).createSchema(change);
-                  case AccessChange.RenameSchema change ->
-                      new SchemaEditor(context).renameSchema(change);
-                  case AccessChange.ObjectChange change ->
-                      new PrivilegeEditor(context).applyChange(change);
-                }));
+            (_, notices) ->
+                new AccessContext(binding, session, notices).applyChange(statement.change())));
+  }
+
+  private Catalog applyChange(AccessChange accessChange) {
+    return switch (accessChange) {
+      case AccessChange.RoleChange change ->
+          new RoleEditor(this).applyChange(change).storeIn(getCatalog());
+      case AccessChange.CreateSchema change -> new SchemaEditor(this).createSchema(change);
+      case AccessChange.RenameSchema change -> new SchemaEditor(this).renameSchema(change);
+      case AccessChange.ObjectChange change -> new PrivilegeEditor(this).applyChange(change);
+    };
   }
 
   Catalog getCatalog() {
@@ -69,11 +74,8 @@ public record AccessContext(BindContext binding, EvaluationContext session) {
         settings);
   }
 
-  void sendNotice(String severity, String sqlStateCode, String message) {
-    SessionAccess client = session.findAttachment(SessionAccess.class);
-    if (client != null) {
-      client.sendNotice(severity, sqlStateCode, message);
-    }
+  void sendNotice(SqlState sqlState, String message) {
+    notices.accept(new BoundStatement.Notice(sqlState, message));
   }
 
   static void checkPermitted(boolean isPermitted, String message) {

@@ -63,8 +63,9 @@ record PrivilegeEditor(AccessContext context) {
                     granteeIds, privileges, columnIndex, recipients.hasOption());
             if (grants.size() < privileges.size() * granteeIds.size()) {
               context.sendNotice(
-                  "WARNING",
-                  recipients.isGrant() ? "01007" : "01006",
+                  recipients.isGrant()
+                      ? SqlState.PRIVILEGE_NOT_GRANTED
+                      : SqlState.PRIVILEGE_NOT_REVOKED,
                   "not all privileges were %s for %s"
                       .formatted(recipients.isGrant() ? "granted" : "revoked", object));
             }
@@ -190,7 +191,8 @@ record PrivilegeEditor(AccessContext context) {
     Statement.ObjectName name = change.target().names().getFirst();
     if (change.ifExists() && resolver.findObject(change.target().kind(), name).isEmpty()) {
       context.sendNotice(
-          "NOTICE", "00000", "relation \"" + name.name() + "\" does not exist, skipping");
+          SqlState.SUCCESSFUL_COMPLETION,
+          "relation \"" + name.name() + "\" does not exist, skipping");
       return catalog;
     }
     SecuredObject object = resolver.resolveTargets(change.target()).getFirst();

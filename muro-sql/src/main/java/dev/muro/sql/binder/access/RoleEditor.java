@@ -181,7 +181,8 @@ final class RoleEditor {
   private void dropRole(String name, boolean ifExists) {
     AccessContext.checkPermitted(managesRoles, "permission denied to drop role");
     if (ifExists && access.findRole(name, settings).isEmpty()) {
-      context.sendNotice("NOTICE", "00000", "role \"" + name + "\" does not exist, skipping");
+      context.sendNotice(
+          SqlState.SUCCESSFUL_COMPLETION, "role \"" + name + "\" does not exist, skipping");
       return;
     }
     Role role = access.getRole(name, settings);
@@ -216,7 +217,7 @@ final class RoleEditor {
               access.putRole(
                   member.withMembership(group.id(), recipients.hasOption() ? false : null));
         } else {
-          context.sendNotice("WARNING", "01000", member + " is not a member of " + group);
+          context.sendNotice(SqlState.WARNING, member + " is not a member of " + group);
         }
       }
     }

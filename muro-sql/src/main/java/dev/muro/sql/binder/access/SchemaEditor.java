@@ -31,9 +31,7 @@ record SchemaEditor(AccessContext context) {
         && !name.startsWith("pg_")
         && Schemas.isUserSchema(context.getCatalog(), name)) {
       context.sendNotice(
-          "NOTICE",
-          SqlState.DUPLICATE_SCHEMA.getCode(),
-          "schema \"" + name + "\" already exists, skipping");
+          SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists, skipping");
       return context.getCatalog();
     }
     return Schemas.createSchema(context.getCatalog(), name, Acl.createForSchema(owner.id()));
