@@ -88,16 +88,6 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "overloaded-regproc-is-accepted", message = ANSWER + "charge")
-  void overloadedNameIsNoRegproc() {
-    first.runSetup(
-        "BEGIN",
-        "CREATE FUNCTION charge(int) RETURNS int RETURN 1",
-        "CREATE FUNCTION charge(text) RETURNS int RETURN 1");
-    first.assertSameAnswer("SELECT 'charge'::regproc::text");
-  }
-
-  @Test
   @ExpectedFailure(bug = "system-row-type-is-anonymous", message = ANSWER + "record")
   void rowOfASystemRelationHasItsType() {
     first.assertSameAnswer("SELECT pg_typeof(n)::text FROM pg_namespace n LIMIT 1");
@@ -110,12 +100,6 @@ class OpenDifferenceTest extends ClusterTestBase {
         "BEGIN",
         "CREATE FUNCTION get_type(a accounts) RETURNS text LANGUAGE plpgsql AS 'DECLARE r record; BEGIN r := a; RETURN pg_typeof(r); END'");
     first.assertSameAnswer("SELECT get_type(ROW(1, 1)::accounts)");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "system-index-is-no-regclass", message = ANSWER + "error 42P01")
-  void systemIndexIsARegclass() {
-    first.assertSameAnswer("SELECT 'pg_class_oid_index'::regclass::text");
   }
 
   @Test

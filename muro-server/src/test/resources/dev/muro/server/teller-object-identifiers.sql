@@ -98,3 +98,18 @@ SELECT reltype::regtype::text, 'branches[]'::regtype::text, 'pg_class'::regtype:
 CREATE TEMP TABLE drafts (id int)
 SELECT 'drafts'::regtype::text, 'drafts[]'::regtype::text
 DROP TABLE branches, drafts
+# A system index is a regclass.
+SELECT 'pg_class_oid_index'::regclass::text, to_regclass('pg_class_oid_index')::text, pg_get_indexdef('pg_class_oid_index'::regclass)
+# An overloaded name is no regproc, but a stored one stays valid.
+CREATE SCHEMA till; CREATE FUNCTION levy(int) RETURNS int RETURN 1; CREATE FUNCTION till.levy(int) RETURNS int RETURN 2
+CREATE VIEW levies AS SELECT 'levy'::regproc::text AS name
+SET search_path = public, till; SELECT 'levy'::regproc::text
+CREATE FUNCTION till.levy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+SELECT 'levy'::regproc
+SELECT 'till.levy'::text::regproc
+SELECT 'sum'::regproc
+CREATE VIEW ambiguous_levies AS SELECT 'levy'::regproc::text AS name
+SELECT name, 'public.levy'::regproc::text, 'make_interval'::regproc::text, 'pg_table_size'::regproc::text FROM levies
+CREATE TABLE dues (id int); CREATE TRIGGER on_due BEFORE INSERT ON dues FOR EACH ROW EXECUTE FUNCTION levy()
+SELECT tgfoid::regproc::text, pg_get_triggerdef(oid), action_statement FROM pg_trigger JOIN information_schema.triggers ON trigger_name = tgname WHERE tgname = 'on_due'
+RESET search_path; DROP TABLE dues; DROP VIEW levies; DROP SCHEMA till CASCADE; DROP FUNCTION levy

@@ -21,6 +21,9 @@ public interface CatalogAccess {
   @Nullable NamedOid findObject(
       TypeKind kind, String text, SearchPath inputPath, SearchPath outputPath);
 
+  /** Fails with 42725 if {@code text} denotes several routines under {@code path}. */
+  void checkSingleRoutine(String text, SearchPath path);
+
   /** Returns the stored name of the user's relation {@code name} in {@code schema}, or null. */
   @Nullable String findUserRelation(String schema, String name);
 

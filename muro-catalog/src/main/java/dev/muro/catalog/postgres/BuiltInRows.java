@@ -2,6 +2,7 @@ package dev.muro.catalog.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
@@ -32,6 +33,11 @@ public final class BuiltInRows {
   private static final long FIRST_ROW_TYPE_OID = 11_000;
   private static final long FIRST_RELATION_OID = 12_000;
   static final long SUPERUSER_OID = 10;
+  private static final int INPUT_TYPES_INDEX =
+      BaseTable.ROUTINES.listColumns().stream()
+          .map(ColumnDescriptor::name)
+          .toList()
+          .indexOf("input_types");
 
   /** PostgreSQL has syntax for these, or no counterpart. */
   private static final Set<String> UNLISTED_FUNCTIONS =
@@ -47,6 +53,15 @@ public final class BuiltInRows {
           "localtime",
           "localtimestamp",
           "user");
+
+  /** Each is one function in PostgreSQL, whose defaults or casts are overloads here. */
+  private static final Set<String> SINGLE_FUNCTIONS =
+      Set.of(
+          "jsonb_set",
+          "make_interval",
+          "pg_indexes_size",
+          "pg_table_size",
+          "pg_total_relation_size");
 
   private static final List<String> RELATION_NAMES = SystemRelations.listQualifiedNames();
 
@@ -119,6 +134,10 @@ public final class BuiltInRows {
         FIRST_RELATION_OID + RELATION_NAMES.indexOf(qualifiedName));
   }
 
+  public static boolean isIndexName(String name) {
+    return INDEXES.stream().anyMatch(index -> index.name().equals(name));
+  }
+
   static boolean isRelationOid(long oid) {
     return CatalogRows.SYSTEM_RELATION_OIDS.containsValue(oid)
         || INDEXES.stream().anyMatch(index -> index.oid() == oid)
@@ -133,8 +152,14 @@ public final class BuiltInRows {
     for (SqlArray row : objects) {
       String name = String.valueOf(row.get(1));
       boolean isArray = table == BaseTable.TYPES && name.startsWith("_");
+      String schema = String.valueOf(row.get(row.size() - 1));
+      if (table == BaseTable.ROUTINES && row.get(INPUT_TYPES_INDEX) instanceof SqlArray types) {
+        boolean isSingle =
+            schema.equals(SearchPath.SYSTEM_SCHEMA) && SINGLE_FUNCTIONS.contains(name);
+        index.addSignature(schema, name, isSingle ? name : types.getElements().toString());
+      }
       index.addObject(
-          String.valueOf(row.get(row.size() - 1)),
+          schema,
           isArray ? name.substring(1) : name,
           isArray,
           Long.parseLong(String.valueOf(row.get(0))));

@@ -8,7 +8,10 @@ import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.function.SystemRelations;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that the values of one type such as regclass denote, by name and by OID. */
@@ -18,6 +21,9 @@ final class ObjectIndex {
   private final TypeKind kind;
   private final Map<Key, Long> oidsByKey = new HashMap<>();
   private final Map<Long, Key> keysByOid = new HashMap<>();
+
+  /** The input types of each overload. Empty unless the objects are routines. */
+  private final Map<Key, Set<String>> signaturesByKey = new HashMap<>();
 
   ObjectIndex(TypeKind kind) {
     this.kind = kind;
@@ -29,6 +35,26 @@ final class ObjectIndex {
     keysByOid.put(oid, key);
   }
 
+  void addSignature(String schema, String name, String inputTypes) {
+    signaturesByKey
+        .computeIfAbsent(new Key(schema, name, false), _ -> new HashSet<>())
+        .add(inputTypes);
+  }
+
+  /** Returns whether {@code path} finds routines with different input types for {@code name}. */
+  boolean isOverloaded(NameString name, SearchPath path) {
+    List<String> schemas =
+        name.schema() == null
+            ? path.listSearchedSchemas()
+            : List.of(path.resolveAlias(name.schema()));
+    return schemas.stream()
+            .map(schema -> new Key(schema, name.name(), false))
+            .flatMap(key -> signaturesByKey.getOrDefault(key, Set.of()).stream())
+            .distinct()
+            .count()
+        > 1;
+  }
+
   /** Returns the OID that {@code path} finds for {@code name} or its array type, or null. */
   @Nullable Long findOid(NameString name, boolean isArray, SearchPath path) {
     String schema =
@@ -36,7 +62,7 @@ final class ObjectIndex {
     return schema == null ? null : oidsByKey.get(new Key(schema, name.name(), isArray));
   }
 
-  /** Returns the object {@code oid}, with its schema unless {@code path} finds it; or null. */
+  /** Returns the object {@code oid}, with its schema unless {@code path} finds only it; or null. */
   @Nullable NamedOid findObject(long oid, SearchPath path) {
     Key key = keysByOid.get(oid);
     if (key == null) {
@@ -44,6 +70,8 @@ final class ObjectIndex {
     }
     String qualifier =
         key.schema().equals(findSchema(key.name(), path))
+                && (kind != TypeKind.REGPROC
+                    || !isOverloaded(new NameString(null, key.name()), path))
             ? ""
             : Identifiers.quoteIfNeeded(key.schema()) + ".";
     return new NamedOid(

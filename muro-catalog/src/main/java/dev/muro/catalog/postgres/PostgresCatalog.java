@@ -6,6 +6,8 @@ import dev.muro.catalog.LongNames;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Authorizer;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
@@ -115,15 +117,27 @@ public final class PostgresCatalog implements CatalogAccess {
     Long oid =
         name == null
             ? null
-            : index.findOid(
-                new NameString(
-                    name.schema(), new LongNames(catalog).resolveIdentifier(name.name())),
-                !elementText.equals(text),
-                inputPath);
+            : index.findOid(resolveLongName(name), !elementText.equals(text), inputPath);
     if (oid != null) {
       return index.findObject(oid, outputPath);
     }
     return kind == TypeKind.REGTYPE ? parseWithoutCatalog(kind, text) : null;
+  }
+
+  @Override
+  public void checkSingleRoutine(String text, SearchPath path) {
+    NameString name = NameString.tryParse(text);
+    if (name != null
+        && objects
+            .computeIfAbsent(TypeKind.REGPROC, this::indexObjects)
+            .isOverloaded(resolveLongName(name), removeHiddenSchemas(path))) {
+      throw new MuroException(
+          SqlState.AMBIGUOUS_FUNCTION, "more than one function named \"" + text + "\"");
+    }
+  }
+
+  private NameString resolveLongName(NameString name) {
+    return new NameString(name.schema(), new LongNames(catalog).resolveIdentifier(name.name()));
   }
 
   @Override

@@ -83,7 +83,12 @@ public final class CatalogFunctions {
         "$catalog_lookup",
         List.of(TEXT, TEXT),
         ANY,
-        (values, context) -> getObject(values, SearchPath.of(context), context));
+        (values, context) -> {
+          if (values[0].equals(TypeKind.REGPROC.name())) {
+            getCatalog(context).checkSingleRoutine((String) values[1], SearchPath.of(context));
+          }
+          return getObject(values, SearchPath.of(context), context);
+        });
     functions.addStable(
         "$catalog_constant",
         List.of(TEXT, TEXT, TEXT),

@@ -6,6 +6,7 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.UserType;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.BuiltInRows;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.catalog.postgres.TypeOids;
 import dev.muro.sql.ast.Expr;
@@ -21,6 +22,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
@@ -30,6 +32,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +81,15 @@ record NameStringBinder(BindContext context) {
    * Returns the cast of {@code literal} to {@code type}, such as regclass. The object must exist.
    */
   Expression bindObjectLiteral(Expr.StringLiteral literal, SqlType type, ExpressionBinder binder) {
+    // A stored literal stays valid when its routine gets an overload.
+    if (type.kind() == TypeKind.REGPROC && !context.isInViewText()) {
+      if (!context.isSchemaChange()) {
+        return new SystemCatalogBinder(context)
+            .castValue(Expression.Constant.of(literal.value(), SqlType.TEXT), type);
+      }
+      new PostgresCatalog(context.getNames().getCatalog(), Map.of(), null)
+          .checkSingleRoutine(literal.value(), context.getNames().getRelationPath());
+    }
     boolean isRelation = type.kind() == TypeKind.REGCLASS;
     Expression cast =
         new SystemCatalogBinder(context)
@@ -131,6 +143,12 @@ record NameStringBinder(BindContext context) {
     boolean isStored = context.isInViewText() || context.isSchemaChange();
     if (NameResolver.isUserObject(resolved)) {
       Catalog catalog = context.getNames().getCatalog();
+      if (original.schema() == null
+          && !catalog.containsName(resolved.name())
+          && BuiltInRows.isIndexName(original.name())) {
+        return new Expr.StringLiteral(
+            new NameString(SearchPath.SYSTEM_SCHEMA, original.name()).toSql());
+      }
       if (!catalog.containsName(resolved.name())
           && !(UserType.findType(catalog, resolved.name()).orElse(null)
               instanceof CompositeDescriptor)) {

@@ -141,14 +141,14 @@ public record SystemCatalogBinder(BindContext context) {
 
   /** Returns the query of the resolved {@code name}, or null if the system catalog has none. */
   @Nullable QueryBlock bindRelation(QualifiedName name) {
-    if (BASE_SCHEMA.equals(name.schema())) {
+    ViewDescriptor view = VIEWS.get(name.toString());
+    if (view == null && BASE_SCHEMA.equals(name.schema())) {
       return Arrays.stream(BaseTable.values())
           .filter(table -> table.name().equalsIgnoreCase(name.name()))
           .findFirst()
           .map(this::bindBaseTable)
           .orElse(null);
     }
-    ViewDescriptor view = VIEWS.get(name.toString());
     if (view == null) {
       return null;
     }

@@ -148,16 +148,21 @@ CREATE VIEW pg_catalog.pg_trigger AS
     tgargs, tgqual, NULL::name tgoldtable, NULL::name tgnewtable
   FROM muro_catalog.triggers;
 
+-- Unlike regproc, a call needs no schema for an overloaded name.
+CREATE VIEW muro_catalog.trigger_calls AS
+  SELECT t.*, CASE WHEN pg_function_is_visible(tgfoid) THEN quote_ident(proname) ELSE tgfoid::regproc::text END function_name
+  FROM muro_catalog.triggers t JOIN muro_catalog.routines r ON r.oid = tgfoid;
+
 CREATE VIEW information_schema.triggers AS
   SELECT current_database() trigger_catalog, nspname trigger_schema, tgname trigger_name, event::varchar event_manipulation,
     current_database() event_object_catalog, nspname event_object_schema, relname event_object_table,
     (rank() OVER (PARTITION BY tgrelid, event, tgtype & 3 ORDER BY tgname))::int action_order, tgqual::varchar action_condition,
-    ('EXECUTE FUNCTION ' || tgfoid::regproc::text || arguments)::varchar action_statement,
+    ('EXECUTE FUNCTION ' || function_name || arguments)::varchar action_statement,
     CASE tgtype & 1 WHEN 1 THEN 'ROW' ELSE 'STATEMENT' END::varchar action_orientation,
     CASE tgtype & 2 WHEN 2 THEN 'BEFORE' ELSE 'AFTER' END::varchar action_timing,
     NULL::name action_reference_old_table, NULL::name action_reference_new_table, NULL::name action_reference_old_row,
     NULL::name action_reference_new_row, NULL::timestamptz created
-  FROM muro_catalog.triggers JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+  FROM muro_catalog.trigger_calls JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) e (mask, event) ON tgtype & mask <> 0
   WHERE (pg_has_role(relowner, 'USAGE') OR has_table_privilege(c.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
     OR has_any_column_privilege(c.oid, 'INSERT, UPDATE, REFERENCES'));
@@ -289,8 +294,8 @@ CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool
     WHERE oid = _oid);
 CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
   RETURN (SELECT event_clause || CASE WHEN _pretty THEN tgrelid::regclass::text ELSE quote_ident(nspname) || '.' || quote_ident(relname) END
-      || firing_clause || tgfoid::regproc::text || arguments
-    FROM muro_catalog.triggers t JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      || firing_clause || function_name || arguments
+    FROM muro_catalog.trigger_calls t JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     WHERE t.oid = _oid);
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;
