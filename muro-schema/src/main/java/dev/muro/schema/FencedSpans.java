@@ -54,7 +54,8 @@ public final class FencedSpans {
       }
     }
     // A gateway that still has a view's old text learns of the change from the view's tables.
-    listChangedViews(before, after).forEach(view -> spans.addAll(Views.listSpans(before, view)));
+    // The only session that can name a temporary view knows of its change.
+    listChangedViews(before, after).stream().filter(view -> !Schemas.isTemporary(before, view.name())).forEach(view -> spans.addAll(Views.listSpans(before, view)));
     TemporaryObjects.listAffectedTables(before, after)
         .forEach(table -> spans.addAll(table.listSpans()));
     listAlteredSequences(before, after)

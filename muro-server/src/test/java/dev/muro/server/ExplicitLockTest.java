@@ -247,11 +247,60 @@ class ExplicitLockTest extends ClusterTestBase {
     assertThat(executeSql("SELECT count(*) FROM jobs")).containsExactly("0");
   }
 
-  @Test
-  @ExpectedFailure(bug = "schema-change-ignores-explicit-locks", message = "schema changed")
-  void newReferenceFailsNoHolderOfItsParent() throws SQLException {
-    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM jobs WHERE id = 1 FOR UPDATE",
+        "LOCK jobs IN SHARE MODE",
+        "SELECT FROM jobs WHERE id = 1 FOR SHARE; UPDATE jobs SET run_count = 2 WHERE id = 2"
+      })
+  void changeOfAReferenceOrViewFailsNoHolder(String lock) throws SQLException {
+    executeSql("BEGIN", lock);
+    for (String change :
+        List.of(
+            "CREATE TABLE runs (job_id int REFERENCES jobs)",
+            "TRUNCATE runs",
+            "CREATE VIEW job_ids AS SELECT id FROM jobs; DROP TABLE runs",
+            "CREATE OR REPLACE VIEW job_ids AS SELECT id FROM jobs WHERE id > 1",
+            "DROP VIEW job_ids")) {
+      executeOther(change);
+      executeSql("UPDATE jobs SET run_count = run_count + 1 WHERE id = 1");
+    }
     executeOther("CREATE TABLE runs (job_id int REFERENCES jobs)", "DROP TABLE runs");
+    executeSql("COMMIT");
+    assertThat(executeSql("SELECT run_count FROM jobs WHERE id = 1")).containsExactly("5");
+  }
+
+  @Test
+  void holderChecksAReferenceThatFollowsItsLock() throws SQLException {
+    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+    executeOther("CREATE TABLE runs (job_id int REFERENCES jobs)", "INSERT INTO runs VALUES (2)");
+    assertSqlState("23503", "DELETE FROM jobs WHERE id = 2");
+    executeSql("ROLLBACK", "DROP TABLE runs");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM jobs WHERE id = 1",
+        "UPDATE jobs SET id = 0 WHERE id = 1",
+        "WITH d AS (DELETE FROM jobs WHERE id = 1) SELECT 1"
+      })
+  void newReferenceFailsAnEarlierRemovalOfAKey(String removal) throws SQLException {
+    executeSql("BEGIN", removal);
+    executeOther("CREATE TABLE runs (job_id int REFERENCES jobs)");
+    assertSqlState("40001", "COMMIT");
+    executeSql("DROP TABLE runs");
+  }
+
+  @Test
+  void changeOfATemporaryViewFailsNoRoutine() throws SQLException {
+    executeOther("CREATE TEMP VIEW own_jobs AS SELECT id FROM jobs");
+    executeSql("BEGIN", "DO $$ BEGIN PERFORM FROM jobs WHERE id = 1 FOR UPDATE; END $$");
+    assertThat(executeOther("SELECT count(*) FROM own_jobs")).containsExactly("200");
+    executeOther("CREATE OR REPLACE TEMP VIEW own_jobs AS SELECT id FROM jobs WHERE id < 3");
+    assertThat(executeOther("SELECT count(*) FROM own_jobs")).containsExactly("2");
+    executeOther("DROP VIEW own_jobs");
     executeSql("UPDATE jobs SET run_count = 1 WHERE id = 1", "COMMIT");
   }
 

@@ -3,6 +3,7 @@ package dev.muro.catalog.dependency;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,42 +16,76 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The tables whose keys a statement can use: those that it names, and all that keys lead to. */
+/**
+ * The tables whose keys a statement can use: those that it names, those to which its changes of keys
+ * can cascade, and all that these reference.
+ */
 public final class RelatedTables {
   private RelatedTables() {}
 
   /**
    * Returns whether all tables that are related to {@code names} agree, including their layouts.
+   *
+   * @param writtenNames the tables in which keys may have been inserted, changed or deleted
    */
-  public static boolean areUnchanged(Collection<String> names, Catalog used, Catalog other) {
-    Map<Integer, List<Integer>> neighborIds = new HashMap<>();
+  public static boolean areUnchanged(
+      Collection<String> names, Collection<String> writtenNames, Catalog used, Catalog other) {
+    Map<Integer, List<Integer>> targetIds = new HashMap<>();
+    Map<Integer, List<Integer>> sourceIds = new HashMap<>();
     for (Catalog catalog : List.of(used, other)) {
       for (TableDescriptor table : catalog.tables().values()) {
-        Stream.concat(table.foreignKeys().stream(), Stream.ofNullable(table.parentKey()))
+        Stream.concat(Stream.of(table), Stream.ofNullable(table.shadow()).map(Shadow::table))
+            .flatMap(RelatedTables::streamReferences)
             .map(ForeignKey::referencedTableId)
             .forEach(
                 targetId -> {
-                  neighborIds.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(targetId);
-                  neighborIds.computeIfAbsent(targetId, _ -> new ArrayList<>()).add(table.id());
+                  targetIds.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(targetId);
+                  sourceIds.computeIfAbsent(targetId, _ -> new ArrayList<>()).add(table.id());
                 });
       }
     }
+    Set<Integer> usedIds = collectReachableIds(findIds(writtenNames, used), sourceIds);
+    usedIds.addAll(findIds(names, used));
     Set<TableDescriptor> affected = SchemaObjects.listTablesOfChangedObjects(used, other);
-    Set<Integer> visitedIds = new HashSet<>();
-    Deque<Integer> pendingIds = new ArrayDeque<>();
-    names.forEach(name -> used.findTable(name).ifPresent(table -> pendingIds.add(table.id())));
-    while (!pendingIds.isEmpty()) {
-      int tableId = pendingIds.remove();
-      if (visitedIds.add(tableId)) {
-        TableDescriptor table = used.tables().get(tableId);
-        if (table == null
-            || !table.equals(other.tables().get(tableId))
-            || affected.contains(table)) {
-          return false;
-        }
-        pendingIds.addAll(neighborIds.getOrDefault(tableId, List.of()));
+    for (int tableId : collectReachableIds(usedIds, targetIds)) {
+      TableDescriptor table = used.tables().get(tableId);
+      if (table == null || !table.equals(other.tables().get(tableId)) || affected.contains(table)) {
+        return false;
       }
     }
     return true;
+  }
+
+  /** Returns whether an update of {@code column} can concern the tables that reference its own. */
+  public static boolean isKeyColumn(TableDescriptor table, int column) {
+    return table.isBeingRewritten()
+        || table.primaryKey().contains(column)
+        || table.indexes().stream()
+            .anyMatch(index -> index.unique() && index.columns().contains(column))
+        || streamReferences(table).anyMatch(key -> key.columns().contains(column));
+  }
+
+  private static Stream<ForeignKey> streamReferences(TableDescriptor table) {
+    return Stream.concat(table.foreignKeys().stream(), Stream.ofNullable(table.parentKey()));
+  }
+
+  private static List<Integer> findIds(Collection<String> names, Catalog catalog) {
+    return names.stream()
+        .flatMap(name -> catalog.findTable(name).stream())
+        .map(TableDescriptor::id)
+        .toList();
+  }
+
+  private static Set<Integer> collectReachableIds(
+      Collection<Integer> startIds, Map<Integer, List<Integer>> neighborIds) {
+    Set<Integer> visitedIds = new HashSet<>();
+    Deque<Integer> pendingIds = new ArrayDeque<>(startIds);
+    while (!pendingIds.isEmpty()) {
+      int tableId = pendingIds.remove();
+      if (visitedIds.add(tableId)) {
+        pendingIds.addAll(neighborIds.getOrDefault(tableId, List.of()));
+      }
+    }
+    return visitedIds;
   }
 }

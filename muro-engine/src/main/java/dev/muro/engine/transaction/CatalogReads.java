@@ -3,8 +3,10 @@ package dev.muro.engine.transaction;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
@@ -64,6 +66,12 @@ final class CatalogReads {
 
   /** The relations of the statements that an error has moved to {@link #readSet}. */
   private final Set<String> earlierRelationNames = new LinkedHashSet<>(0);
+
+  /** The dependencies of the statements that may have changed a key in any of their tables. */
+  private final Set<Dependencies> unrestrictedStatements = new LinkedHashSet<>(0);
+
+  /** The tables in which the other statements may have inserted, changed or deleted a key. */
+  private final Set<String> writtenTableNames = new LinkedHashSet<>(0);
 
   /** A schema change of {@code base} that has failed, had no effect or may be undone. */
   private record IneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {}
@@ -176,10 +184,35 @@ final class CatalogReads {
         && executedStatements.add(dependencies)) {
       executedDependencyCount += dependencies.getEntries().size();
     }
+    addWrittenTables(statement);
     hasUnlistedDependencies |=
         statement.effects().callsRoutines()
             || executedDependencyCount > MAX_EXECUTED_DEPENDENCY_COUNT;
     catalog = base;
+  }
+
+  private void addWrittenTables(BoundStatement statement) {
+    boolean callsRoutines = statement.effects().callsRoutines();
+    switch (statement.action()) {
+      case BoundStatement.Query _, BoundStatement.RoutineCall _ when !callsRoutines -> {}
+      case BoundStatement.Update update when !callsRoutines && !assignsKey(update) -> {}
+      case BoundStatement.Modification write when !callsRoutines ->
+          writtenTableNames.add(write.table().name());
+      default -> {
+        if (executedStatements.contains(statement.dependencies())) {
+          unrestrictedStatements.add(statement.dependencies());
+        }
+      }
+    }
+  }
+
+  private static boolean assignsKey(BoundStatement.Update update) {
+    for (BoundStatement.Assignment assignment : update.assignments()) {
+      if (RelatedTables.isKeyColumn(update.table(), assignment.columnIndex())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void addBindError(BindException error, Catalog base) {
@@ -211,6 +244,7 @@ final class CatalogReads {
             && executedDependencyCount + earlierRelationNames.size()
                 > MAX_EXECUTED_DEPENDENCY_COUNT;
     executedStatements.clear();
+    unrestrictedStatements.clear();
     hasUnlistedDependencies = true;
     executedDependencyCount = 0;
     if (error instanceof ConstraintViolationException violation) {
@@ -230,6 +264,19 @@ final class CatalogReads {
         && areTablesUnchanged(pinned, newer);
   }
 
+  /**
+   * As {@link #canSkipFences}, but {@code transaction} gives up its snapshot, or the catalog that
+   * its queries have shown, only if all tables or groups are fenced.
+   */
+  boolean shouldSkipFences(Catalog pinned, StoredCatalog newer, KvTransaction transaction) {
+    return canSkipFences(pinned, newer.catalog())
+        && (SchemaObjects.affectsAllTables(pinned, newer.catalog())
+            || Revocations.existBetween(pinned, newer.catalog())
+            || (transaction.getPrivateScope().isClosed()
+                && areUnchangedIn(newer)
+                && tryAdvanceTo(newer.catalog())));
+  }
+
   /** Returns whether the names that the statements so far have looked up mean the same in both. */
   boolean areNamesUnchanged(Catalog pinned, Catalog newer) {
     // The system catalog's rows are validated at the commit.
@@ -247,9 +294,10 @@ final class CatalogReads {
 
   private boolean areTablesUnchanged(Catalog pinned, Catalog newer) {
     return RelatedTables.areUnchanged(
+        executedStatements.stream().flatMap(Dependencies::streamRelationNames).toList(),
         Stream.concat(
-                earlierRelationNames.stream(),
-                executedStatements.stream().flatMap(Dependencies::streamRelationNames))
+                Stream.concat(earlierRelationNames.stream(), writtenTableNames.stream()),
+                unrestrictedStatements.stream().flatMap(Dependencies::streamRelationNames))
             .toList(),
         pinned,
         newer);

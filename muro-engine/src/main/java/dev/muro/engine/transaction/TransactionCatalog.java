@@ -1,9 +1,7 @@
 package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.ViewDescriptor;
-import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -173,9 +171,9 @@ final class TransactionCatalog {
   }
 
   /**
-   * Continues {@code transaction} with the cached catalog if a routine, type or grant has changed,
-   * which fences all tables or groups, but nothing that it has used. It then runs {@code
-   * beginLocking} first.
+   * Continues {@code transaction} with the cached catalog if nothing that it has used has changed.
+   * A change of a routine, type, grant, view or reference fences other tables too. It then runs
+   * {@code beginLocking} first.
    */
   void skipUnrelatedFences(KvTransaction transaction, Runnable beginLocking) {
     ownChanges.followCache();
@@ -186,8 +184,7 @@ final class TransactionCatalog {
         && newer.version() > Math.max(comparedVersion, pinned.schema().catalog().version())) {
       comparedVersion = newer.version();
       Catalog used = pinned.schema().catalog();
-      if ((SchemaObjects.affectsAllTables(used, newer) || Revocations.existBetween(used, newer))
-          && reads.canSkipFences(used, newer)) {
+      if (reads.shouldSkipFences(used, cached, transaction)) {
         beginLocking.run();
         registration.setSchema(cached);
         registration.recordLocks();
