@@ -11,6 +11,7 @@ public final class ConstraintViolationException extends MuroException {
   private final String tableName;
   private final String objectName;
   private final String valueTableName;
+  private transient @Nullable Object @Nullable [] row;
 
   /**
    * Creates the error of a constraint of {@code tableName}.
@@ -35,6 +36,16 @@ public final class ConstraintViolationException extends MuroException {
     this.detail = detail;
     this.tableName = tableName;
     this.objectName = objectName;
+  }
+
+  /** Records the row that violates the constraint by itself, if any, and returns this error. */
+  public ConstraintViolationException setRow(@Nullable Object @Nullable [] violatingRow) {
+    row = violatingRow;
+    return this;
+  }
+
+  public @Nullable Object @Nullable [] getRow() {
+    return row;
   }
 
   public String getDetail() {

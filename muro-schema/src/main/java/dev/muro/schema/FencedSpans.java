@@ -55,7 +55,9 @@ public final class FencedSpans {
     }
     // A gateway that still has a view's old text learns of the change from the view's tables.
     // The only session that can name a temporary view knows of its change.
-    listChangedViews(before, after).stream().filter(view -> !Schemas.isTemporary(before, view.name())).forEach(view -> spans.addAll(Views.listSpans(before, view)));
+    listChangedViews(before, after).stream()
+        .filter(view -> !Schemas.isTemporary(before, view.name()))
+        .forEach(view -> spans.addAll(Views.listSpans(before, view)));
     TemporaryObjects.listAffectedTables(before, after)
         .forEach(table -> spans.addAll(table.listSpans()));
     listAlteredSequences(before, after)

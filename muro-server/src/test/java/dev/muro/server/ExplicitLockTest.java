@@ -213,13 +213,63 @@ class ExplicitLockTest extends ClusterTestBase {
     }
   }
 
+  /** Returns a statement that runs {@code change} and undoes it, whether or not it fails. */
+  private static String undoChange(String change) {
+    return "DO $$ BEGIN %s; RAISE 'undo'; EXCEPTION WHEN OTHERS THEN NULL; END $$"
+        .formatted(change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE jobs ADD CHECK (id < 0)",
+        "ALTER TABLE jobs ADD CHECK (id > 0)",
+        "ALTER TABLE jobs ADD UNIQUE (run_count)",
+        "ALTER TABLE jobs ALTER id TYPE int USING 1 / (id - 9)"
+      })
+  void undoneValidationKeepsNoRowLocked(String change) throws SQLException {
+    executeOther("BEGIN", "SELECT FROM jobs WHERE id = 7 FOR SHARE", undoChange(change));
+    // The release has no answer, so this waits for it.
+    executeSql("SET lock_timeout = '20s'", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+    assertThat(executeSql("SELECT id FROM jobs FOR UPDATE SKIP LOCKED"))
+        .hasSize(199)
+        .doesNotContain("7");
+    executeOther("INSERT INTO jobs VALUES (0, 0)", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CHECK (id <> 5)", "FOREIGN KEY (run_count) REFERENCES jobs"})
+  void failedValidationDependsOnlyOnTheViolatingRow(String constraint) throws SQLException {
+    executeSql("SET lock_timeout = '20s'", "UPDATE jobs SET run_count = 1 WHERE id <> 5");
+    String change = undoChange("ALTER TABLE jobs ADD " + constraint);
+    executeOther("BEGIN", change);
+    executeSql("DELETE FROM jobs WHERE id IN (4, 6)");
+    executeOther("INSERT INTO jobs VALUES (201, 1)", "COMMIT");
+
+    executeOther("BEGIN", change, "INSERT INTO jobs VALUES (202, 1)");
+    executeSql("DELETE FROM jobs WHERE id = 5");
+    assertThatThrownBy(() -> executeOther("COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+  }
+
   @Test
-  @ExpectedFailure(bug = "undone-validation-keeps-row-locks", message = "could not obtain lock")
-  void undoneValidationKeepsNoRowLocked() throws SQLException {
-    executeOther(
-        "BEGIN",
-        "DO $$ BEGIN ALTER TABLE jobs ADD CHECK (id < 0); EXCEPTION WHEN OTHERS THEN NULL; END $$");
-    executeSql("SELECT FROM jobs WHERE id = 3 FOR UPDATE NOWAIT");
+  void retryKeepsTheLocksOfAnUndoneValidation() throws SQLException {
+    String[] migration = {
+      "BEGIN",
+      "SAVEPOINT s",
+      "ALTER TABLE jobs ADD CHECK (run_count >= 0)",
+      "ROLLBACK TO s",
+      "INSERT INTO jobs VALUES (0, 0)"
+    };
+    executeOther(migration);
+    executeSql("SET lock_timeout = '20s'", "UPDATE jobs SET run_count = -1 WHERE id = 3");
+    assertThatThrownBy(() -> executeOther("COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+
+    executeSql("UPDATE jobs SET run_count = 0 WHERE id = 3", "SET lock_timeout = '100ms'");
+    executeOther(migration);
+    assertSqlState("55P03", "UPDATE jobs SET run_count = -1 WHERE id = 3");
+    executeOther("COMMIT");
   }
 
   @Test
@@ -252,6 +302,7 @@ class ExplicitLockTest extends ClusterTestBase {
       strings = {
         "SELECT FROM jobs WHERE id = 1 FOR UPDATE",
         "LOCK jobs IN SHARE MODE",
+        "SELECT FROM jobs WHERE id = 1 FOR KEY SHARE",
         "SELECT FROM jobs WHERE id = 1 FOR SHARE; UPDATE jobs SET run_count = 2 WHERE id = 2"
       })
   void changeOfAReferenceOrViewFailsNoHolder(String lock) throws SQLException {
@@ -284,10 +335,11 @@ class ExplicitLockTest extends ClusterTestBase {
       strings = {
         "DELETE FROM jobs WHERE id = 1",
         "UPDATE jobs SET id = 0 WHERE id = 1",
+        "DO $$ BEGIN DELETE FROM jobs WHERE id = 1; END $$",
         "WITH d AS (DELETE FROM jobs WHERE id = 1) SELECT 1"
       })
   void newReferenceFailsAnEarlierRemovalOfAKey(String removal) throws SQLException {
-    executeSql("BEGIN", removal);
+    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE", removal);
     executeOther("CREATE TABLE runs (job_id int REFERENCES jobs)");
     assertSqlState("40001", "COMMIT");
     executeSql("DROP TABLE runs");
@@ -301,6 +353,14 @@ class ExplicitLockTest extends ClusterTestBase {
     executeOther("CREATE OR REPLACE TEMP VIEW own_jobs AS SELECT id FROM jobs WHERE id < 3");
     assertThat(executeOther("SELECT count(*) FROM own_jobs")).containsExactly("2");
     executeOther("DROP VIEW own_jobs");
+    executeSql("UPDATE jobs SET run_count = 1 WHERE id = 1", "COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "schema-change-ignores-explicit-locks", message = "schema changed")
+  void newReferenceFailsNoHolderThatHasCalledARoutine() throws SQLException {
+    executeSql("BEGIN", "DO $$ BEGIN PERFORM FROM jobs WHERE id = 1 FOR UPDATE; END $$");
+    executeOther("CREATE TABLE runs (job_id int REFERENCES jobs)", "DROP TABLE runs");
     executeSql("UPDATE jobs SET run_count = 1 WHERE id = 1", "COMMIT");
   }
 

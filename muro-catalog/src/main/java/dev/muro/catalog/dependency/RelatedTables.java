@@ -17,8 +17,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The tables whose keys a statement can use: those that it names, those to which its changes of keys
- * can cascade, and all that these reference.
+ * The tables whose keys a statement can use: those that it names, those to which its changes of
+ * keys can cascade, and all that these reference.
  */
 public final class RelatedTables {
   private RelatedTables() {}

@@ -3,6 +3,7 @@ package dev.muro.engine.transaction;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.SchemaObject.ClearedVersion;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Views;
@@ -24,6 +25,7 @@ import dev.muro.schema.store.TemporaryChanges;
 import dev.muro.sql.BindException;
 import dev.muro.sql.RaisedException;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
@@ -88,6 +90,7 @@ final class CatalogReads {
   /** Whether {@link #executedStatements} lacks something that a statement may have used. */
   private boolean hasUnlistedDependencies;
 
+  private boolean hasExplicitLocks;
   private boolean hasQuery;
 
   /** The same for a query, which may still be open as a cursor. */
@@ -105,6 +108,9 @@ final class CatalogReads {
   void addStatement(CompiledStatement statement, EvaluationContext evaluation, StoredCatalog base) {
     addDependencies(statement.getBound(), base.catalog());
     reliesOnFences |= statement.usesRelationsOrRoutines();
+    FunctionEffects effects = statement.getBound().effects();
+    hasExplicitLocks |=
+        effects.hasLockingClause() || effects.sharesLocks() || effects.sharesOnlyKeys();
     hasQuery |= statement.isQuery();
     hasUnlistedQuery |=
         statement.isQuery()
@@ -259,20 +265,24 @@ final class CatalogReads {
    * since {@code pinned} guards a definition of a table whose keys they may have used.
    */
   boolean canSkipFences(Catalog pinned, Catalog newer) {
+    // A restore can bring equal definitions back with other rows.
     return !hasUnlistedDependencies
+        && pinned.listObjects(ClearedVersion.class).equals(newer.listObjects(ClearedVersion.class))
         && areNamesUnchanged(pinned, newer)
         && areTablesUnchanged(pinned, newer);
   }
 
   /**
-   * As {@link #canSkipFences}, but {@code transaction} gives up its snapshot, or the catalog that
-   * its queries have shown, only if all tables or groups are fenced.
+   * As {@link #canSkipFences}, if all tables or groups are fenced, or the client relies on locks
+   * that a fence would end.
    */
-  boolean shouldSkipFences(Catalog pinned, StoredCatalog newer, KvTransaction transaction) {
+  boolean shouldSkipFences(StoredCatalog used, StoredCatalog newer) {
+    Catalog pinned = used.catalog();
     return canSkipFences(pinned, newer.catalog())
         && (SchemaObjects.affectsAllTables(pinned, newer.catalog())
             || Revocations.existBetween(pinned, newer.catalog())
-            || (transaction.getPrivateScope().isClosed()
+            || (hasExplicitLocks
+                && used.handledLosses().equals(newer.handledLosses())
                 && areUnchangedIn(newer)
                 && tryAdvanceTo(newer.catalog())));
   }

@@ -56,7 +56,7 @@ record NestedAccess(
     BoundStatement.SchemaChange change = owner.catalog.getChanges().bindChange(binder);
     // A child's new path is not the client's change, and its pending triggers do not depend on it.
     Catalog attached = changes.getSchema().catalog();
-    changes.detachChildren(change, context);
+    runChange(changes, () -> changes.detachChildren(change, context));
     Catalog before = changes.getSchema().catalog();
     owner.getReplacedRowTracker().followRewrites(attached, before);
     TransactionTriggers triggers = owner.getTriggers();
@@ -65,7 +65,8 @@ record NestedAccess(
             owner
                 .catalog
                 .getChanges()
-                .recordOutcome(change, () -> changes.applyChange(change, context));
+                .recordOutcome(
+                    change, () -> runChange(changes, () -> changes.applyChange(change, context)));
     if (change instanceof BoundStatement.Truncate truncate) {
       triggers.truncateTables(this, truncate, changes, application);
     } else {
@@ -85,6 +86,17 @@ record NestedAccess(
               after));
     }
     return OptionalLong.empty();
+  }
+
+  /**
+   * Without the catalog's lock, {@code step} concerns temporary tables, whose locks block nobody.
+   */
+  private void runChange(SchemaTransaction changes, Runnable step) {
+    if (changes.isLocked()) {
+      owner.validationLocks.runChange(transaction, step);
+    } else {
+      step.run();
+    }
   }
 
   /** As {@link SchemaChangeHost#changeSchema}. */

@@ -57,8 +57,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private final int attemptCount;
   private final AnalyticReads analyticReads = new AnalyticReads(services.queries());
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
-  private final TransactionSavepoints savepoints = new TransactionSavepoints(catalog, replacedRows);
-
+  final ValidationLocks validationLocks = new ValidationLocks(services.snapshotConflicts());
+  private final TransactionSavepoints savepoints =
+      new TransactionSavepoints(catalog, replacedRows, validationLocks);
   final TemporaryWrites temporaryWrites = new TemporaryWrites(services.snapshotConflicts());
 
   /** The attempt whose lock priority this one inherits. */
@@ -332,6 +333,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     current.setLockTimeout(context.getLockTimeout());
     lastContext = context;
     if (policy == ReadPolicy.LOCK) {
+      validationLocks.beginStatement(statement);
       temporaryWrites.beginStatement(statement, current.getPrivateScope());
     }
     return current;
@@ -558,6 +560,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   MuroException translateError(MuroException error) {
     temporaryWrites.recordError(error);
+    validationLocks.recordError(error);
     if (error instanceof ConditionFailedException failed) {
       MuroException violation = copies == null ? null : copies.findUniqueViolation(failed);
       return violation == null

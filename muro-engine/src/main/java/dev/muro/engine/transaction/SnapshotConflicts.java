@@ -7,7 +7,8 @@ import java.util.SequencedSet;
 /**
  * The statements whose transactions have filled a temporary table from a snapshot, then changed a
  * permanent one, and failed with 40001. They lock their reads from then on, since under steady
- * updates each retry would fail in the same way. Thread-safe.
+ * updates each retry would fail in the same way. {@link ValidationLocks} uses an entry for one
+ * retry. Thread-safe.
  */
 public final class SnapshotConflicts {
   private static final int MAX_STATEMENT_COUNT = 4096;
@@ -16,6 +17,11 @@ public final class SnapshotConflicts {
 
   synchronized boolean hasConflict(CompiledStatement statement) {
     return textHashes.contains(statement.getTextWithoutSecrets().hashCode());
+  }
+
+  /** Returns whether {@code statement} had a conflict. */
+  synchronized boolean removeConflict(CompiledStatement statement) {
+    return textHashes.remove(statement.getTextWithoutSecrets().hashCode());
   }
 
   synchronized void addConflict(CompiledStatement statement) {

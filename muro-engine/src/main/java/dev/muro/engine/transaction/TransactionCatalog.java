@@ -183,8 +183,7 @@ final class TransactionCatalog {
         && registration != null
         && newer.version() > Math.max(comparedVersion, pinned.schema().catalog().version())) {
       comparedVersion = newer.version();
-      Catalog used = pinned.schema().catalog();
-      if (reads.shouldSkipFences(used, cached, transaction)) {
+      if (reads.shouldSkipFences(pinned.schema(), cached)) {
         beginLocking.run();
         registration.setSchema(cached);
         registration.recordLocks();

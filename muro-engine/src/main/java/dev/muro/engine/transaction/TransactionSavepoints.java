@@ -18,6 +18,7 @@ final class TransactionSavepoints {
 
   private final TransactionCatalog catalog;
   private final ReplacedRowTracker replacedRows;
+  private final ValidationLocks validationLocks;
 
   /** Whether a savepoint precedes the key-value transaction. */
   private boolean needsInitialSavepoint;
@@ -27,7 +28,11 @@ final class TransactionSavepoints {
 
   private @Nullable Catalog lastSavedCatalog;
 
-  TransactionSavepoints(TransactionCatalog catalog, ReplacedRowTracker replacedRows) {
+  TransactionSavepoints(
+      TransactionCatalog catalog,
+      ReplacedRowTracker replacedRows,
+      ValidationLocks validationLocks) {
+    this.validationLocks = validationLocks;
     this.catalog = catalog;
     this.replacedRows = replacedRows;
   }
@@ -76,6 +81,7 @@ final class TransactionSavepoints {
   @SuppressWarnings("ReferenceEquality") // Only another instance takes more heap.
   Runnable createUndoAction(DeferredConstraints constraints) {
     Runnable constraintRestorer = constraints.createUndoAction();
+    Runnable lockReleaser = validationLocks.createUndoAction();
     SchemaTransaction earlierChanges = catalog.findChanges();
     SchemaTransaction.Checkpoint checkpoint =
         earlierChanges == null ? null : earlierChanges.createCheckpoint();
@@ -88,6 +94,7 @@ final class TransactionSavepoints {
     }
     return () -> {
       constraintRestorer.run();
+      lockReleaser.run();
       Optional.ofNullable(catalog.findChanges())
           .ifPresent(changes -> changes.restoreSchema(checkpoint));
     };

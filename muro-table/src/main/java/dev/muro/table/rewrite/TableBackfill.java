@@ -163,7 +163,9 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
       try {
         shadows.backfillRows(table, newRows, deferredChecks);
       } catch (ConstraintViolationException e) {
-        throw ViolationFactory.describeStoredRow(e);
+        // A filled or moved row, or one that a function has written, can depend on other rows.
+        boolean isStoredRow = !shadow.changesPath() && rows.contains(e.getRow());
+        throw ViolationFactory.describeStoredRow(e).setRow(isStoredRow ? e.getRow() : null);
       }
     }
     return new Batch(remainder, shadows.getWrittenBytes());

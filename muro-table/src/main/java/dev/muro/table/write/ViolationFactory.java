@@ -34,30 +34,32 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
   MuroException createNotNullViolation(
       TableDescriptor table, ColumnDescriptor column, @Nullable Object[] row) {
     return new ConstraintViolationException(
-        SqlState.NOT_NULL_VIOLATION,
-        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-            .formatted(column.name(), table.name()),
-        describeRow(table, row),
-        table.name(),
-        column.name());
+            SqlState.NOT_NULL_VIOLATION,
+            "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+                .formatted(column.name(), table.name()),
+            describeRow(table, row),
+            table.name(),
+            column.name())
+        .setRow(row);
   }
 
   public MuroException createCheckViolation(
       TableDescriptor table, CheckConstraint check, @Nullable Object[] row) {
     return new ConstraintViolationException(
-        SqlState.CHECK_VIOLATION,
-        "new row for relation \"%s\" violates check constraint \"%s\""
-            .formatted(table.name(), check.name()),
-        describeRow(table, row),
-        table.name(),
-        check.name());
+            SqlState.CHECK_VIOLATION,
+            "new row for relation \"%s\" violates check constraint \"%s\""
+                .formatted(table.name(), check.name()),
+            describeRow(table, row),
+            table.name(),
+            check.name())
+        .setRow(row);
   }
 
   /** Returns {@code error} as the violation of a new constraint by a row that already exists. */
-  public static MuroException describeStoredRow(ConstraintViolationException error) {
+  public static ConstraintViolationException describeStoredRow(ConstraintViolationException error) {
     String subject =
         "\"%s\" of relation \"%s\"".formatted(error.getObjectName(), error.getTableName());
-    BiFunction<String, String, MuroException> factory =
+    BiFunction<String, String, ConstraintViolationException> factory =
         (message, detail) ->
             new ConstraintViolationException(
                 error.getSqlState(), message, detail, error.getTableName(), error.getObjectName());
@@ -79,16 +81,17 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
   public MuroException createMissingKeyViolation(
       TableDescriptor table, ForeignKey key, @Nullable Object[] row) {
     return new ConstraintViolationException(
-        SqlState.FOREIGN_KEY_VIOLATION,
-        "insert or update on table \"%s\" violates foreign key constraint \"%s\""
-            .formatted(table.name(), key.name()),
-        "%s is not present in table \"%s\"."
-            .formatted(
-                describeKey(table, key.listDeclaredColumns(), row),
-                Schemas.splitName(catalog, catalog.getTable(key.referencedTableId()).name())
-                    .name()),
-        table.name(),
-        key.name());
+            SqlState.FOREIGN_KEY_VIOLATION,
+            "insert or update on table \"%s\" violates foreign key constraint \"%s\""
+                .formatted(table.name(), key.name()),
+            "%s is not present in table \"%s\"."
+                .formatted(
+                    describeKey(table, key.listDeclaredColumns(), row),
+                    Schemas.splitName(catalog, catalog.getTable(key.referencedTableId()).name())
+                        .name()),
+            table.name(),
+            key.name())
+        .setRow(row);
   }
 
   /** Reports that {@code source} references the key of {@code removedRow}. */

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -308,6 +309,14 @@ public interface KvTransaction extends LockingReader {
    */
   default Runnable runRevocableReads(Runnable reads) {
     throw new UnsupportedOperationException("the transaction " + this + " cannot revoke reads");
+  }
+
+  /**
+   * Runs {@code work}. Even if that fails, {@code releaseConsumer} gets the action that releases
+   * its locks alone. The commit still validates its reads.
+   */
+  default void runWithReleasableLocks(Runnable work, Consumer<Runnable> releaseConsumer) {
+    work.run();
   }
 
   /** Returns false only if the commit would send no key of {@code spans}. Blocks. */

@@ -152,6 +152,21 @@ final class LockOwner {
     releaseNumbers(firstNumber, savepointNumber.getAndIncrement());
   }
 
+  /** Implements {@link Transaction#runWithReleasableLocks}, on the transaction's thread. */
+  void runWithReleasableLocks(Runnable work, Consumer<Runnable> releaseConsumer) {
+    long firstNumber = startSavepoint();
+    try {
+      work.run();
+    } finally {
+      long lastNumber = savepointNumber.getAndIncrement();
+      releaseConsumer.accept(
+          () -> {
+            hasReleasedSavepoint = true;
+            releaseNumbers(firstNumber, lastNumber);
+          });
+    }
+  }
+
   /** Releases the locks from savepoint {@code firstNumber} to {@code lastNumber}. Thread-safe. */
   void releaseNumbers(long firstNumber, long lastNumber) {
     gateway

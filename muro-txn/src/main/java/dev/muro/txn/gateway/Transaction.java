@@ -272,6 +272,11 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public void runWithReleasableLocks(Runnable work, Consumer<Runnable> releaseConsumer) {
+    owner.runWithReleasableLocks(work, releaseConsumer);
+  }
+
+  @Override
   public boolean mayUseKeysIn(List<Span> spans) {
     return spans.stream().anyMatch(buffer::hasKeyIn)
         || Futures.await(submitRead(() -> session.hasReadIn(spans)));
