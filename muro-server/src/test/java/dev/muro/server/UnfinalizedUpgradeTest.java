@@ -94,9 +94,12 @@ class UnfinalizedUpgradeTest {
           "CREATE TABLE payments (due date DEFAULT now() + interval '1' day, term interval)",
           "CREATE VIEW days AS SELECT '1'::interval day, 'term::interval day' AS label",
           "CREATE PROCEDURE copy_payment(p payments) LANGUAGE sql AS 'INSERT INTO payments VALUES ((p).*)'",
+          "CREATE PROCEDURE send_notice() LANGUAGE plpgsql AS 'BEGIN RAISE NOTICE ''; merge into''; END'",
           "CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'");
       for (String use :
           List.of(
+              "CREATE PROCEDURE clear() LANGUAGE plpgsql AS 'BEGIN MERGE INTO payments USING (SELECT) s ON true WHEN MATCHED THEN DELETE; END'",
+              "CREATE PROCEDURE declare_rate() LANGUAGE sql AS 'SELECT 1; CREATE DOMAIN rate AS int'",
               "CREATE VIEW fields AS SELECT v.* FROM payments p, LATERAL (VALUES (p.*)) v",
               "CREATE FUNCTION get_due(p payments) RETURNS date RETURN (SELECT column1 FROM (VALUES ((p).*)) v)",
               "CREATE VIEW terms AS SELECT 1 FROM payments WHERE term::interval day > '0'",

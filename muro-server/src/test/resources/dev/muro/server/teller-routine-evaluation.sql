@@ -19,7 +19,14 @@ DISCARD PLANS
 SELECT read_literals(0), read_literals(1)
 DO $$ BEGIN FOR i IN 1..2 LOOP RAISE NOTICE '%', 1 / (extract(epoch FROM timestamptz '1970-01-01') = 18000)::int; PERFORM set_config('TimeZone', 'UTC', false); END LOOP; END $$
 DO $$ BEGIN FOR i IN 1..2 LOOP RAISE NOTICE '%', 1 / (extract(epoch FROM timestamptz '1970-01-01') = 18000)::int; PERFORM set_config('TimeZone', 'UTC', false); END LOOP; END $$
+# A definition accepts the literals of its session's field order.
+CREATE TABLE terms (due date DEFAULT '25/02/2027' CHECK (due >= '24/02/2027')); CREATE INDEX ON terms (due) WHERE due > '23/02/2027'
+CREATE VIEW late_terms AS SELECT * FROM terms WHERE due > '24/02/2027'; CREATE FUNCTION get_cutoff() RETURNS date RETURN '26/02/2027'::date
+CREATE TABLE wrong_terms (due date DEFAULT '02/25/2027')
 SET TimeZone = 'UTC'; SET DateStyle = 'ISO, MDY'
+CREATE TABLE wrong_terms (due date DEFAULT '25/02/2027')
+INSERT INTO terms DEFAULT VALUES; SELECT due, get_cutoff() FROM late_terms
+DROP VIEW late_terms; DROP TABLE terms; DROP FUNCTION get_cutoff
 # A loop fetches 10 rows and then 50 at a time, or single rows outside a transaction block.
 CREATE SEQUENCE numbers
 CREATE FUNCTION run_loop(query text, exit_count int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; n int := 0; BEGIN

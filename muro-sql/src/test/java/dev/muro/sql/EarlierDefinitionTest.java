@@ -3,6 +3,7 @@ package dev.muro.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
@@ -89,6 +90,31 @@ class EarlierDefinitionTest {
     BoundStatement query =
         Binder.bind(SqlParser.parse("TABLE ratings").getFirst(), catalog, List.of(), List.of());
     assertThat(query.resultColumns().getFirst().type().getUserTypeName()).isEqualTo("rating");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"01/03/2027, 2027-03-01", "25/02/2027, 2027-02-25", "2027-01-03, 2027-01-03"})
+  void storedViewKeepsTheFieldOrderOfItsRowLiteral(String typedDate, String expectedDate) {
+    SqlType date = SqlType.of(TypeKind.DATE);
+    RowType period = new RowType("period", List.of(new RowType.Field("day", date)));
+    String template = "SELECT ('(%s)'::period).day";
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "due",
+            template.formatted(typedDate),
+            List.of("day"),
+            List.of(date),
+            List.of("period"),
+            SearchPath.DEFAULT);
+    Catalog catalog =
+        Views.createView(
+            SchemaObjects.replaceObjects(
+                Catalog.EMPTY, _ -> false, List.of(new CompositeDescriptor(period))),
+            view,
+            false);
+
+    assertThat(ViewDefinition.formatQuery(catalog, List.of(), view, SearchPath.DEFAULT))
+        .isEqualTo(template.formatted(expectedDate));
   }
 
   @Test

@@ -23,6 +23,7 @@ import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.sql.binder.ddl.ValuesStars;
+import dev.muro.sql.parser.Version9Statements;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -276,6 +277,11 @@ public final class CatalogStore {
     }
     if (ForeignKeySuspension.isUsedIn(changed.catalog())) {
       topology.requireActiveVersion(9, "DISABLE TRIGGER ALL on a table of a foreign key");
+    }
+    if (!topology.isVersionActive(9)
+        && Version9Statements.areAdded(lockCatalog(transaction).catalog(), changed.catalog())) {
+      topology.requireActiveVersion(
+          9, "MERGE, a domain's statement or SET SESSION AUTHORIZATION in a routine");
     }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.Schemas;
-import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
@@ -135,7 +134,7 @@ public final class BindContext {
       if (variables != null) {
         variables.recordStoredLiteral(cast);
       }
-      return StoredLiterals.resolveLiteral(cast);
+      return TimeLiterals.resolveStoredLiteral(cast, this);
     }
     if (variables != null) {
       variables.recordTimeLiteral();

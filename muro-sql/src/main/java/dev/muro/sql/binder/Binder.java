@@ -304,6 +304,25 @@ public final class Binder {
     return new SchemaBinder(context).bindChange(statement);
   }
 
+  /** Describes {@code statement}, whose literals may need any field order of DateStyle. */
+  private static BoundStatement.SchemaChange bindWithoutSession(
+      Statement.SchemaStatement statement, BindContext context) {
+    Function<EvaluationContext, BoundStatement.SchemaChange> binder =
+        session ->
+            bindChange(statement, context.getNames(), context.getParameterTypes(), null, session);
+    for (String style : List.of("ISO, MDY", "ISO, DMY")) {
+      try {
+        return binder.apply(EvaluationContext.EMPTY.withOnlyDateStyle(style));
+      } catch (MuroException e) {
+        if (e.getSqlState() != SqlState.DATETIME_FIELD_OVERFLOW
+            && e.getSqlState() != SqlState.INVALID_DATETIME_FORMAT) {
+          throw e;
+        }
+      }
+    }
+    return binder.apply(EvaluationContext.EMPTY.withOnlyDateStyle("ISO, YMD"));
+  }
+
   /** Binds the query of CREATE TABLE AS, with the names and parameters of {@code outer}. */
   public static BoundStatement bindTableQuery(Query query, BindContext outer) {
     BindContext context = new BindContext(outer.getNames(), outer.getParameterTypes(), null);
@@ -341,14 +360,7 @@ public final class Binder {
       }
       case Statement.SchemaStatement change ->
           new BoundStatement(
-              bindChange(
-                  change,
-                  context.getNames(),
-                  context.getParameterTypes(),
-                  null,
-                  EvaluationContext.EMPTY),
-              context.getParameterTypes(),
-              List.of());
+              bindWithoutSession(change, context), context.getParameterTypes(), List.of());
       case Statement.Call call -> new RoutineCallBinder(context).bindCallStatement(call);
       case Statement.DeclareCursor cursor -> bindStatement(cursor.query(), context);
       case Statement.EvaluateArguments arguments ->

@@ -285,7 +285,7 @@ public final class Expressions {
   }
 
   /** Evaluates the cast of a literal in the first field order of DateStyle that accepts it. */
-  static @Nullable Object evaluateInAnyDateStyle(Expression cast) {
+  public static @Nullable Object evaluateInAnyDateStyle(Expression cast) {
     for (String style : List.of("ISO, YMD", "ISO, DMY")) {
       try {
         return evaluate(cast, EvaluationContext.EMPTY.withOnlyDateStyle(style));

@@ -73,7 +73,7 @@ public record AddedFields(BindContext context) {
                   : selectFields(parsed, positions),
               ZoneOffset.UTC);
       context.editViewDefinition(definition -> definition.replaceLiteral(literal, text));
-      return Expression.Constant.of(text, SqlType.UNKNOWN);
+      return context.recordRowSource(Expression.Constant.of(text, SqlType.UNKNOWN), literal);
     }
     List<Expression> fields = Composites.findConstructorArguments(value);
     if (!(source instanceof Expr.Row row) || fields == null) {

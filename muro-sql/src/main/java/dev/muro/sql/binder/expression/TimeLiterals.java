@@ -1,12 +1,15 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.catalog.StoredLiterals;
 import dev.muro.common.Bytes;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.binder.BindContext;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.format.TextFormat;
+import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.TreeMap;
@@ -51,6 +54,26 @@ public final class TimeLiterals {
           BinaryOperator.maxBy(Comparator.comparingInt(String::length)));
     }
     return Expression.Constant.of(Expressions.evaluate(cast, session), cast.type());
+  }
+
+  /**
+   * Returns the value of {@code cast}, whose operand is a literal in a stored text. Protocol
+   * version 8 stored the literal of a row as it was typed, and read it in UTC and in the first
+   * field order that accepts it. It keeps that value, also in a dump.
+   */
+  public static Expression resolveStoredLiteral(Expression.Cast cast, BindContext context) {
+    if (cast.type().rowType() == null) {
+      return StoredLiterals.resolveLiteral(cast);
+    }
+    Object value = Expressions.evaluateInAnyDateStyle(cast);
+    if (value != null
+        && context.getWholeRows().findSource(cast.operand()) instanceof Expr.StringLiteral literal
+        && StoredLiterals.dependsOnSession(cast)) {
+      context.editViewDefinition(
+          definition ->
+              definition.replaceLiteral(literal, TextFormat.format(value, ZoneOffset.UTC)));
+    }
+    return Expression.Constant.of(value, cast.type());
   }
 
   /** Returns {@code sql}, from which the literals were parsed, with their resolved values. */
