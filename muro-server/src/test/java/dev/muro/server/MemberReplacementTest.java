@@ -15,7 +15,6 @@ import dev.muro.server.membership.KeyReplacement;
 import dev.muro.server.membership.MemberDeparture;
 import dev.muro.server.membership.MembershipProtocol;
 import dev.muro.server.membership.NodeDescription;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -32,6 +31,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removes a dead node while the system group is blocked, and replaces it with a new member. */
 @Timeout(180)
@@ -158,25 +159,18 @@ class MemberReplacementTest {
     }
   }
 
-  /** The repetition is cancelled after the revocation, since the next step takes 135 s. */
-  @Test
-  @ExpectedFailure(
-      bug = "repeated-decommission-counts-stopped-node",
-      message = "the repeated decommission.*no node that answers reaches most members")
-  void repeatedDecommissionRevokesItsStoppedNodeAfterACrash() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 4)) {
+  /**
+   * All but three members are stopped by interrupted commands. The repetition is cancelled after
+   * the revocation, since the next step takes 135 s.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void repeatedDecommissionRevokesItsStoppedNodeAfterACrash(int memberCount) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, memberCount)) {
       cluster.executeWhenAvailable(0, "CALL muro.pause_allocator()");
-      cluster.stopNode(3);
-      // The failed response ends the first command between the node's stop and its revocation.
-      cluster.startNode(
-          3,
-          () -> {
-            throw new IllegalStateException("injected failure of s3-1's exit");
-          });
-      assertThatThrownBy(
-              new MemberDeparture(cluster.openSession(), "s3", _ -> {})::decommissionMembers)
-          .hasMessageContaining("injected failure");
-      cluster.stopNode(3);
+      for (int index = memberCount - 1; index >= 3; index--) {
+        interruptDecommission(cluster, index);
+      }
       cluster.stopNode(2);
       while (MembershipProtocol.describeNodes(cluster.openSession()).responses().values().stream()
           .anyMatch(NodeDescription::reachesMajority)) {
@@ -209,6 +203,20 @@ class MemberReplacementTest {
 
       assertThat(ClusterJoin.joinCluster(config, token)).isEqualTo(config);
     }
+  }
+
+  /** Ends a decommission between the node's stop and its revocation, with a failed response. */
+  private static void interruptDecommission(TestCluster cluster, int index) throws Exception {
+    cluster.stopNode(index);
+    cluster.startNode(
+        index,
+        () -> {
+          throw new IllegalStateException("injected failure of the node's exit");
+        });
+    assertThatThrownBy(
+            new MemberDeparture(cluster.openSession(), "s" + index, _ -> {})::decommissionMembers)
+        .hasMessageContaining("injected failure");
+    cluster.stopNode(index);
   }
 
   /** Reads the member record before {@code start}. Returns "removed", or the refusal. */

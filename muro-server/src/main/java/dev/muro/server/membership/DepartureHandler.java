@@ -10,6 +10,7 @@ import dev.muro.server.membership.DepartureProtocol.Drain;
 import dev.muro.server.membership.DepartureProtocol.Inspection;
 import dev.muro.server.membership.DepartureProtocol.Query;
 import dev.muro.server.membership.DepartureProtocol.ReplicaPosition;
+import dev.muro.server.membership.DepartureProtocol.Retirements;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
@@ -17,10 +18,14 @@ import dev.muro.storage.WriteBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** A running node's side of the {@link DepartureProtocol}. */
 final class DepartureHandler {
   private static final Bytes VOTE_KEY = StoreKeys.encodeNodeKey(Bytes.ofUtf8("removal vote"));
+  private static final Bytes RETIREMENTS_KEY =
+      StoreKeys.encodeNodeKey(Bytes.ofUtf8("agreed retirements"));
 
   private final RunningNode node;
   private final NodeIdentity identity;
@@ -51,6 +56,7 @@ final class DepartureHandler {
           return storeMembership(membership);
         });
     operators.register(DepartureProtocol.PROPOSE, this::answerProposal);
+    operators.register(DepartureProtocol.MERGE_RETIREMENTS, this::mergeRetirements);
     operators.register(DepartureProtocol.RETIRE, _ -> retireNode());
   }
 
@@ -86,20 +92,39 @@ final class DepartureHandler {
 
   private synchronized RemovalVote.Answer answerProposal(RemovalVote.Proposal proposal) {
     long clusterId = node.requireCluster(proposal.clusterId()).clusterId();
-    Store store = identity.getStore();
     RemovalVote.Answer answer =
-        Optional.ofNullable(store.get(VOTE_KEY))
+        Optional.ofNullable(identity.getStore().get(VOTE_KEY))
             .map(RemovalVote.CODEC::decode)
             .filter(vote -> vote.clusterId() == clusterId)
             .orElse(RemovalVote.createInitial(clusterId))
             .answerProposal(proposal);
     if (answer.isGranted()) {
-      WriteBatch batch = store.createBatch();
-      batch.put(VOTE_KEY, RemovalVote.CODEC.encode(answer.vote()));
-      store.write(batch);
-      store.flush();
+      writeDurably(VOTE_KEY, RemovalVote.CODEC.encode(answer.vote()));
     }
     return answer;
+  }
+
+  private synchronized Retirements mergeRetirements(Retirements added) {
+    long clusterId = node.requireCluster(added.clusterId()).clusterId();
+    Set<NodeId> nodes = new TreeSet<>();
+    Optional.ofNullable(identity.getStore().get(RETIREMENTS_KEY))
+        .map(Retirements.CODEC::decode)
+        .filter(stored -> stored.clusterId() == clusterId)
+        .ifPresent(stored -> nodes.addAll(stored.nodes()));
+    nodes.addAll(added.nodes());
+    Retirements merged = new Retirements(clusterId, List.copyOf(nodes));
+    if (!added.nodes().isEmpty()) {
+      writeDurably(RETIREMENTS_KEY, Retirements.CODEC.encode(merged));
+    }
+    return merged;
+  }
+
+  private void writeDurably(Bytes key, Bytes value) {
+    Store store = identity.getStore();
+    WriteBatch batch = store.createBatch();
+    batch.put(key, value);
+    store.write(batch);
+    store.flush();
   }
 
   private Membership applyDrain(Membership membership, Drain drain) {

@@ -34,6 +34,11 @@ final class DepartureProtocol {
           Codec.of(RemovalVote.Proposal.class),
           Codec.of(RemovalVote.Answer.class));
 
+  /** Adds to the receiver's durable {@link Retirements}, and returns all of them. */
+  static final Operation<Retirements, Retirements> MERGE_RETIREMENTS =
+      new Operation<>(
+          "merge-retirements", Codec.of(Retirements.class), Codec.of(Retirements.class));
+
   static final Operation<Drain, Membership> DRAIN =
       new Operation<>("drain", Codec.of(Drain.class), Codec.of(Membership.class));
 
@@ -72,6 +77,14 @@ final class DepartureProtocol {
 
   /** Starts or cancels the draining of {@code targets}. */
   record Drain(List<NodeId> targets, boolean isDraining) {}
+
+  /**
+   * The nodes for which a decommission has completed its {@link RemovalAgreement}. An agreement is
+   * final, so one member's copy proves it.
+   */
+  record Retirements(long clusterId, List<NodeId> nodes) {
+    static final Codec<Retirements> CODEC = Codec.ofStored(Retirements.class);
+  }
 
   private DepartureProtocol() {}
 }

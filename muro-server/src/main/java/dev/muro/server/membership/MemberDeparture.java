@@ -15,6 +15,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.server.membership.DepartureProtocol.Drain;
 import dev.muro.server.membership.DepartureProtocol.Inspection;
 import dev.muro.server.membership.DepartureProtocol.Query;
+import dev.muro.server.membership.DepartureProtocol.Retirements;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,7 +43,8 @@ import java.util.stream.Stream;
  * </ol>
  *
  * <p>A decommission stops its node after step 1. That node has no tokens, so the later steps need
- * only most of the members that stay.
+ * only most of the members that stay. These store the {@link Retirements} before the stop, so that
+ * a repeated command can skip step 1.
  */
 public final class MemberDeparture {
   /**
@@ -65,7 +67,10 @@ public final class MemberDeparture {
   private final List<NodeId> targetIds;
   private final Consumer<String> progressListener;
 
-  /** The nodes that no longer count in a decommission's majorities, since they may have stopped. */
+  /**
+   * The nodes that do not count in a decommission's majorities, since they may have stopped. It is
+   * empty during an agreement, whose quorum must intersect those of other commands.
+   */
   private final Set<NodeId> departedNodes = new HashSet<>();
 
   private Membership membership;
@@ -206,24 +211,80 @@ public final class MemberDeparture {
       return membership;
     }
     isDecommissioning = true;
-    if (!targetIds.stream().allMatch(this::isRevoked)) {
+    if (!isPastFirstAgreement(findStoppedNodes())) {
       setDraining(true);
     }
     // One at a time, since a site can have half of the members.
     for (NodeId node : targetIds) {
-      Set<String> answeringNames = new LinkedHashSet<>(waitUntilDrained());
-      answeringNames.remove(membership.getMember(node).name());
-      if (!isRevoked(node)) {
-        agreeOnRemoval(
-            List.of(node), answeringNames, earlierNodes -> checkRetirement(node, earlierNodes));
+      if (!isRevoked(node) && !findStoppedNodes().contains(node)) {
+        agreeOnRetirement(node);
       }
       departedNodes.add(node);
+      departedNodes.addAll(findStoppedNodes());
+      var _ = waitUntilDrained();
       boolean wasRunning = tryRetireNode(node);
       // The drain may have been cancelled since, and the node may have got copies again.
       var _ = waitUntilDrained();
       completeRemoval(List.of(node), wasRunning ? DECOMMISSION_SILENCE : REMOVAL_SILENCE);
+      departedNodes.clear();
     }
     return membership;
+  }
+
+  /**
+   * Returns whether an interrupted command has stopped one target, and left all others draining.
+   */
+  private boolean isPastFirstAgreement(List<NodeId> stoppedNodes) {
+    return targetIds.stream().anyMatch(node -> isRevoked(node) || stoppedNodes.contains(node))
+        && targetIds.stream().allMatch(node -> isRevoked(node) || isDraining(node));
+  }
+
+  /**
+   * Returns the draining nodes whose retirement is agreed, and that do not answer. One that answers
+   * needs {@link #checkRetirement} again, since its agreement can be that of a cancelled drain.
+   */
+  private List<NodeId> findStoppedNodes() {
+    Replies<Retirements> replies = mergeRetirements(listAdmittedNames(), List.of(), READ_TIMEOUT);
+    Set<String> answeringNames = listAnsweringNames(replies);
+    Set<NodeId> agreedNodes = new HashSet<>();
+    replies.responses().values().forEach(retirements -> agreedNodes.addAll(retirements.nodes()));
+    return membership.members().stream()
+        .filter(member -> !answeringNames.contains(member.name()))
+        .map(Member::id)
+        .filter(node -> agreedNodes.contains(node) && isDraining(node))
+        .toList();
+  }
+
+  private void agreeOnRetirement(NodeId node) throws IOException, InterruptedException {
+    Set<String> stayingNames = new LinkedHashSet<>(waitUntilDrained());
+    stayingNames.remove(membership.getMember(node).name());
+    agreeOnRemoval(
+        List.of(node), stayingNames, earlierNodes -> checkRetirement(node, earlierNodes));
+    Replies<Retirements> replies = mergeRetirements(stayingNames, List.of(node), WRITE_TIMEOUT);
+    requireMajority(listAnsweringNames(replies), replies);
+  }
+
+  private Replies<Retirements> mergeRetirements(
+      Collection<String> memberNames, List<NodeId> nodes, Duration timeout) {
+    return session.callAll(
+        memberNames,
+        DepartureProtocol.MERGE_RETIREMENTS,
+        new Retirements(membership.clusterId(), nodes),
+        timeout);
+  }
+
+  /** Includes the nodes that refuse, as those of an earlier release do with an unknown request. */
+  private static Set<String> listAnsweringNames(Replies<?> replies) {
+    Set<String> names = new HashSet<>(replies.responses().keySet());
+    replies
+        .failures()
+        .forEach(
+            (name, failure) -> {
+              if (failure instanceof OperationRefusedException) {
+                names.add(name);
+              }
+            });
+    return names;
   }
 
   /** Throws unless most members would run without {@code node} and those of other commands. */
@@ -250,6 +311,10 @@ public final class MemberDeparture {
 
   private boolean isRevoked(NodeId node) {
     return membership.getMember(node).state().isRevoked();
+  }
+
+  private boolean isDraining(NodeId node) {
+    return membership.getMember(node).state() == MemberState.DRAINING;
   }
 
   /** Starts or cancels the draining of the nodes. */
@@ -376,9 +441,13 @@ public final class MemberDeparture {
   }
 
   private void requireMajority(Replies<?> replies) throws IOException {
+    requireMajority(replies.responses().keySet(), replies);
+  }
+
+  private void requireMajority(Set<String> answeringNames, Replies<?> replies) throws IOException {
     long answerCount =
         membership.members().stream()
-            .filter(member -> isCounted(member) && replies.responses().containsKey(member.name()))
+            .filter(member -> isCounted(member) && answeringNames.contains(member.name()))
             .count();
     if (!isMajority(answerCount)) {
       throw new IOException(
