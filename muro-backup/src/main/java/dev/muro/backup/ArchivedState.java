@@ -10,6 +10,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
@@ -28,7 +29,9 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,13 @@ public final class ArchivedState implements KvReader {
 
   public Instant getTime() {
     return Instant.EPOCH.plusNanos(timestamp);
+  }
+
+  /** Returns the sites that the catalog's constraints name; empty before protocol version 9. */
+  public Map<SiteId, String> mapSiteNames() {
+    Map<SiteId, String> names = new HashMap<>();
+    manifests.forEach(manifest -> names.putAll(manifest.siteNames()));
+    return names;
   }
 
   public Catalog readCatalog() {

@@ -33,6 +33,7 @@ import dev.muro.schema.rewrite.RewriteSteps;
 import dev.muro.schema.sequence.RestoredCounters;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
+import dev.muro.storage.mvcc.KeyVersion;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -45,6 +46,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Writes a snapshot and its changes into an empty cluster, and installs their catalog last, so that
@@ -165,7 +167,8 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       }
       enforceConstraints(job, constraints.listKeySpaceConstraints());
       List<DataFile> files = repository.listFiles(snapshot);
-      importFiles(job, request.location(), files, start);
+      List<Span> omittedSpans = constraints.listUncommittedSpans();
+      importFiles(job, repository, request.location(), files, omittedSpans, start);
 
       List<DataFile> window = new ArrayList<>();
       long writtenTimestamp = start.timestamp();
@@ -176,7 +179,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
               || window.stream().mapToLong(DataFile::byteCount).sum() >= WINDOW_BYTES) {
             long endTimestamp = Math.min(change.timestamp(), request.timestamp());
             VersionWriter writer = new VersionWriter(node.getClient(), beginStage(job));
-            new ChangeReplayer(repository, writer::addVersion)
+            new ChangeReplayer(repository, omitSpans(writer, omittedSpans))
                 .replayFiles(window, writtenTimestamp, endTimestamp);
             writer.awaitCommits();
             window.clear();
@@ -336,22 +339,47 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   /**
    * Sends each file to the leader of its keys. The order of their digests spreads consecutive files
-   * over the leaders.
+   * over the leaders. This node writes the files that overlap {@code omittedSpans}, without those.
    */
   private void importFiles(
-      JobContext job, BackupLocation location, List<DataFile> unsortedFiles, Checkpoint start) {
+      JobContext job,
+      BackupRepository repository,
+      BackupLocation location,
+      List<DataFile> unsortedFiles,
+      List<Span> omittedSpans,
+      Checkpoint start) {
     List<DataFile> files =
         unsortedFiles.stream().sorted(Comparator.comparing(DataFile::name)).toList();
     long version = beginStage(job);
     int batchSize = FILES_PER_NODE_AND_CHECKPOINT * node.catalogs().getNodeCount();
     for (int firstIndex = start.fileCount(); firstIndex < files.size(); firstIndex += batchSize) {
       int endIndex = Math.min(files.size(), firstIndex + batchSize);
-      importBatch(location, files.subList(firstIndex, endIndex), version);
+      List<DataFile> wholeFiles = new ArrayList<>();
+      for (DataFile file : files.subList(firstIndex, endIndex)) {
+        List<Span> fileSpans = List.of(file.span());
+        List<Span> writtenSpans = SpanSets.subtract(fileSpans, omittedSpans);
+        if (writtenSpans.equals(fileSpans)) {
+          wholeFiles.add(file);
+        } else if (!writtenSpans.isEmpty()) {
+          VersionWriter writer = new VersionWriter(node.getClient(), version);
+          repository.readVersions(file, omitSpans(writer, omittedSpans));
+          writer.awaitCommits();
+        }
+      }
+      importBatch(location, wholeFiles, version);
       job.saveCheckpoint(
           Checkpoint.CODEC.encode(
               new Checkpoint(start.snapshot(), endIndex, start.timestamp(), start.clusterId())),
           endIndex / (files.size() + 1.0));
     }
+  }
+
+  private static Consumer<KeyVersion> omitSpans(VersionWriter writer, List<Span> omittedSpans) {
+    return version -> {
+      if (SpanSets.findContaining(omittedSpans, version.key()) == null) {
+        writer.addVersion(version);
+      }
+    };
   }
 
   /** Overlaps the imports at each leader, so that it decodes one file while another commits. */

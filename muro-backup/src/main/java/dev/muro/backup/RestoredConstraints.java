@@ -9,10 +9,14 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
 import java.util.ArrayList;
@@ -36,6 +40,12 @@ final class RestoredConstraints {
 
   /** By the timestamp of each catalog. */
   private final NavigableMap<Long, Collection<KeySpacePlacement>> history = new TreeMap<>();
+
+  private List<Span> uncommittedSpans =
+      List.of(
+          new Span(
+              StorageKeys.createSpan(Catalog.FIRST_RESERVED_KEY_SPACE).start(),
+              StorageKeys.createSpan(SequenceDescriptor.FIRST_KEY_SPACE).start()));
 
   /** Reads the catalogs of {@code chain} up to {@code timestamp}. Blocks. */
   RestoredConstraints(
@@ -63,10 +73,25 @@ final class RestoredConstraints {
                 Catalog catalog = StoredCatalog.decode(version.value()).catalog();
                 history.put(
                     version.timestamp(), KeySpacePlacement.mapConstraints(catalog).values());
+                uncommittedSpans =
+                    SpanSets.subtract(
+                        uncommittedSpans,
+                        SpanSets.normalize(
+                            catalog.tables().values().stream()
+                                .flatMap(table -> table.listSpans().stream())
+                                .toList()));
               }
             });
       }
     }
+  }
+
+  /**
+   * Returns the reserved key spaces that no catalog has. Their rows are those of open or undone
+   * bulk loads, whose allowed sites the backup lacks, so the restore must not write them.
+   */
+  List<Span> listUncommittedSpans() {
+    return uncommittedSpans;
   }
 
   /** Returns the last allowed sites of each key space that the restore writes, if it has any. */

@@ -92,11 +92,7 @@ final class BackupSecrets {
           call.setObject(index + 1, values.get(index));
         }
         boolean hasResult = call.execute();
-        for (SQLWarning warning = call.getWarnings();
-            warning != null;
-            warning = warning.getNextWarning()) {
-          System.err.println("Warning: " + warning.getMessage());
-        }
+        printWarnings(call.getWarnings());
         return hasResult && call.getResultSet().next() ? call.getResultSet().getString(1) : "";
       } catch (SQLException e) {
         if (!String.valueOf(e.getSQLState()).matches("08...|57P0.")) {
@@ -106,5 +102,11 @@ final class BackupSecrets {
       }
     }
     throw lastFailure;
+  }
+
+  static void printWarnings(@Nullable SQLWarning first) {
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      System.err.println("Warning: " + warning.getMessage());
+    }
   }
 }

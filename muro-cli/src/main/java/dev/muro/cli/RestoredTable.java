@@ -2,6 +2,7 @@ package dev.muro.cli;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.DumpedPlacement;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.types.Identifiers;
@@ -11,14 +12,21 @@ import dev.muro.types.SqlType;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The definition of the copy {@code newName} of {@code table}, which a backup's catalog has. */
-record RestoredTable(Catalog catalog, TableDescriptor table, NameString newName) {
+record RestoredTable(
+    Catalog catalog,
+    TableDescriptor table,
+    NameString newName,
+    Optional<DumpedPlacement> placement) {
   List<Integer> listColumnIndexes() {
     return IntStream.range(0, table.columns().size())
         .filter(index -> !table.columns().get(index).hidden())
@@ -26,9 +34,13 @@ record RestoredTable(Catalog catalog, TableDescriptor table, NameString newName)
         .toList();
   }
 
-  /** Fails if a composite type of the target would change the backup's values. */
-  void createTable(Statement statement) throws SQLException {
+  /**
+   * Returns the warnings about the placement constraint. Fails if a composite type of the target
+   * would change the backup's values.
+   */
+  @Nullable SQLWarning createTable(Statement statement) throws SQLException {
     statement.execute(formatCreation());
+    SQLWarning warnings = statement.getWarnings();
     revokeDefaultGrants(statement);
     String columnGroups = formatColumnGroups();
     if (!columnGroups.isEmpty()) {
@@ -45,6 +57,7 @@ record RestoredTable(Catalog catalog, TableDescriptor table, NameString newName)
             .toList()) {
       checkFields(statement, type);
     }
+    return warnings;
   }
 
   /** The original may have been hidden from the roles that default privileges name. */
@@ -76,6 +89,11 @@ record RestoredTable(Catalog catalog, TableDescriptor table, NameString newName)
               .map(index -> Identifiers.quoteIfNeeded(table.columns().get(index).name()))
               .collect(Collectors.joining(", ", "PRIMARY KEY (", ")")));
     }
+    placement.ifPresent(
+        constraint ->
+            elements.add(
+                "CONSTRAINT muro_placement CHECK ('%s'::text IS NOT NULL)"
+                    .formatted(constraint.formatText().replace("'", "''"))));
     return "CREATE TABLE " + newName.toSql() + " (" + String.join(", ", elements) + ")";
   }
 

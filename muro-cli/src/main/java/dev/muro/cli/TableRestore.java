@@ -45,14 +45,21 @@ record TableRestore(
         Store store = RocksStore.open(directory.resolve("store"))) {
       ArchivedState state = new ArchivedState(repository, time, store);
       Catalog catalog = state.readCatalog();
-      RestoredTable copy = new RestoredTable(catalog, findTable(catalog), splitName(newName));
+      TableDescriptor table = findTable(catalog);
+      RestoredTable copy =
+          new RestoredTable(
+              catalog,
+              table,
+              splitName(newName),
+              new RestoredTablePlacement(catalog, table, state.mapSiteNames())
+                  .findConstraint(connection));
       connection.setAutoCommit(false);
       try (Statement statement = connection.createStatement()) {
         // A name that is taken, or a missing type, fails before the long extraction.
-        copy.createTable(statement);
+        var _ = copy.createTable(statement);
         connection.rollback();
         TableCursor cursor = state.extractTable(catalog, copy.table());
-        copy.createTable(statement);
+        BackupSecrets.printWarnings(copy.createTable(statement));
         copyRows(cursor, copy, connection);
       }
       connection.commit();

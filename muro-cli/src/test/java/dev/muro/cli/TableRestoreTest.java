@@ -77,7 +77,29 @@ class TableRestoreTest {
             .hasMessageContaining("already exists");
       }
       checkNamesAndTypes(cluster);
+      checkAllowedSites(cluster);
     }
+  }
+
+  /** The copy takes the backup's inherited constraint, or one that the original has got since. */
+  private void checkAllowedSites(ScratchCluster cluster) throws Exception {
+    BackupLocation location = new BackupLocation(directory.resolve("sites").toString(), Map.of());
+    executeSql(
+        "CREATE TABLE vaults (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY)",
+        "CREATE TABLE boxes (vault int REFERENCES vaults, id int, PRIMARY KEY (vault, id))",
+        "CALL muro.set_constraint('vaults', 3, 'a,b,c')",
+        "CALL muro.backup('" + location.path() + "')",
+        "CALL muro.drop_constraint('vaults')",
+        "CALL muro.set_constraint('cards', 3, 'a,b,c')");
+
+    try (Connection connection = cluster.openConnection(0)) {
+      for (String name : List.of("boxes", "cards", "owners")) {
+        new TableRestore(location, null, name, "old_" + name).restoreTable(connection);
+      }
+    }
+
+    assertThat(executeSql("SELECT table_name, allowed_sites FROM muro.placement_constraints"))
+        .containsExactly("[cards, a,b,c]", "[old_boxes, a,b,c]", "[old_cards, a,b,c]");
   }
 
   private void checkNamesAndTypes(ScratchCluster cluster) throws Exception {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.muro.backup.repository.BackupLocation;
+import dev.muro.backup.repository.BackupRepository;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.testpg.PostgresServer;
 import java.io.File;
@@ -17,7 +19,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -221,8 +225,25 @@ class PlacementConstraintTest extends ClusterTestBase {
         "CREATE TABLE markers (text text)",
         "UPDATE customers SET name = '%s'".formatted(CUSTOMER_NAME),
         // The backup's layout violates the constraint, which the paused allocator does not enforce.
-        "CALL muro.set_constraint('markers', 3, 's0,s2,s3')",
-        "CALL muro.backup" + location);
+        "CALL muro.set_constraint('markers', 3, 's0,s2,s3')");
+    try (Connection loader = cluster.connect(1)) {
+      // The snapshot has the rows of the first load, and the archive those of the second.
+      beginBulkLoad(loader);
+      executeSql("CALL muro.backup('%s', true)".formatted(directory.resolve("backup")));
+      TestCluster.executeSql(loader, "ROLLBACK");
+      beginBulkLoad(loader);
+      Instant loadTime = Instant.now();
+      try (BackupRepository repository =
+          new BackupRepository(
+              new BackupLocation(directory.resolve("backup").toString(), Map.of()))) {
+        while (repository.listChains().getFirst().getLast().getTime().isBefore(loadTime)) {
+          Thread.sleep(100);
+        }
+      }
+      executeSql(
+          "CALL muro.cancel_job(%s)"
+              .formatted(awaitRow("SELECT job_id FROM muro.jobs WHERE kind = 'archive'")));
+    }
 
     try (TestCluster target = new TestCluster(directory.resolve("same"), 4);
         Connection restored = target.connect(0)) {
@@ -336,6 +357,15 @@ class PlacementConstraintTest extends ClusterTestBase {
         .containsExactly("4");
     executeSql(
         "DROP TABLE cards", "REVOKE CREATE ON SCHEMA public FROM loader", "DROP USER loader");
+  }
+
+  /** Leaves the transaction open. */
+  private static void beginBulkLoad(Connection loader) throws Exception {
+    TestCluster.executeSql(loader, "BEGIN", "TRUNCATE customers CASCADE");
+    loader
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY customers FROM STDIN", new StringReader("2\t1\t" + CUSTOMER_NAME + "\n"));
   }
 
   private static String formatDumpedTable(String tableName, String text) {
