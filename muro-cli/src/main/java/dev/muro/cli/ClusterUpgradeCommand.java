@@ -35,6 +35,11 @@ final class ClusterUpgradeCommand implements Callable<Integer> {
   List<String> absentTargets = new ArrayList<>();
 
   @Option(
+      names = "--accept-data-loss",
+      description = "Go on if the absent nodes have half of a group's copies.")
+  boolean acceptsDataLoss;
+
+  @Option(
       names = "--finalize",
       description =
           "Restart nothing, and switch to this build's protocol. The previous release cannot return.")
@@ -50,7 +55,7 @@ final class ClusterUpgradeCommand implements Callable<Integer> {
         || !absentTargets.isEmpty()
         || MembershipProtocol.describeNodes(session).responses().values().stream()
             .anyMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
-      membership = new ClusterCreation(session).upgradeCluster(absentTargets);
+      membership = new ClusterCreation(session).upgradeCluster(absentTargets, acceptsDataLoss);
     } else {
       membership = MembershipProtocol.fetchMembership(session);
       new RollingRestart(ClusterDirectory.of(cluster.directory), System.out::println)

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Member;
 import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.operator.OperatorSession;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,14 +88,21 @@ public final class ClusterCreation {
     return membership;
   }
 
+  /** As the other overload, without accepting a loss. */
+  public Membership upgradeCluster(List<String> absentTargets) throws IOException {
+    return upgradeCluster(absentTargets, /* acceptsDataLoss= */ false);
+  }
+
   /**
    * Stamps the directories of an earlier release with a new member record, and returns it.
    * Repeating the call completes an interrupted one.
    *
    * @param absentTargets the nodes and sites that need not answer or have data. Their data is
    *     quarantined when they start
+   * @param acceptsDataLoss whether those may have half of a group's copies
    */
-  public Membership upgradeCluster(List<String> absentTargets) throws IOException {
+  public Membership upgradeCluster(List<String> absentTargets, boolean acceptsDataLoss)
+      throws IOException {
     Replies<NodeDescription> nodes = MembershipProtocol.describeNodes(session);
     Collection<NodeDescription> descriptions = nodes.responses().values();
     List<Membership> existing =
@@ -134,12 +143,18 @@ public final class ClusterCreation {
     stampedNames.removeIf(name -> dataNames.contains(name) && absentNames.contains(name));
     dataNames.removeAll(absentNames);
     requireOneIdentity(dataNames);
-    Set<String> unrelatedNames = findUnrelatedNodes(dataNames, membership);
+    Function<String, NodeId> nodeIds = name -> requireNonNull(membership.findMember(name)).id();
+    SortedMap<String, HistoryEvidence> evidence = fetchComparableEvidence(dataNames);
+    Set<String> unrelatedNames = HistoryComparison.findUnrelatedNodes(evidence, nodeIds);
     stampedNames.removeAll(unrelatedNames);
     if (2 * stampedNames.size() <= membership.members().size()) {
       throw new IOException(
           "most nodes must have current data of one cluster, but %s are absent and %s are outdated or belong to different clusters"
               .formatted(absentNames, unrelatedNames));
+    }
+    if (!absentNames.isEmpty() && !acceptsDataLoss) {
+      evidence.keySet().removeAll(unrelatedNames);
+      HistoryComparison.requireGroupMajorities(evidence, nodeIds);
     }
     if (!unrelatedNames.isEmpty()) {
       LOG.warn(
@@ -173,7 +188,7 @@ public final class ClusterCreation {
   /**
    * Asks each node for the ends of its logs, and then for its entries where the others' logs end.
    */
-  private Set<String> findUnrelatedNodes(Set<String> nodeNames, Membership membership)
+  private SortedMap<String, HistoryEvidence> fetchComparableEvidence(Set<String> nodeNames)
       throws IOException {
     List<HistoryEvidence.EntryId> entryIds =
         fetchEvidence(nodeNames, List.of()).values().stream()
@@ -181,9 +196,7 @@ public final class ClusterCreation {
             .map(HistoryEvidence.EntryDigest::id)
             .distinct()
             .toList();
-    return HistoryComparison.findUnrelatedNodes(
-        fetchEvidence(nodeNames, entryIds),
-        name -> requireNonNull(membership.findMember(name)).id());
+    return fetchEvidence(nodeNames, entryIds);
   }
 
   private SortedMap<String, HistoryEvidence> fetchEvidence(
