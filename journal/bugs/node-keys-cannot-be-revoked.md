@@ -13,5 +13,6 @@
   | Nodes renew their own keys | The old key authorizes the new one, so a leaked key can renew itself. |
   | Check the peer's source address | Proxies, address translation and the link emulator change it. |
 - **Follow-up:** the tester of this fix named a founder's present certificate, and the command reported a revocation. It now refuses the generated authority's certificates. It also no longer reuses the staged key of a refused run.
+- **Second follow-up:** a new certificate of a founder's present key also got that report. The command now asks the node for its key. It refuses nothing, since an operator may install a new key first.
 - **Cost:** The node is cut off from the commit until its restart. A leak that nobody notices stays usable, since keys still do not expire.
 - **Test:** `PeerAdmissionTest.replacedKeyOfAFounderIsRefusedAndItsNewOneAccepted`, and `MembershipCommandTest` on real processes. They replace a test that demanded an expiry date.

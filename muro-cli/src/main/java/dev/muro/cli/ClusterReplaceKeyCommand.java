@@ -54,11 +54,11 @@ final class ClusterReplaceKeyCommand implements Callable<Integer> {
 
   private void registerKey(Path file) throws IOException {
     OperatorSession session = cluster.openSession();
-    boolean wasRecorded = KeyReplacement.isKeyRecorded(session, nodeName, file);
+    boolean wasInUse = KeyReplacement.isKeyInUse(session, nodeName, file);
     List<String> uninformedNames = KeyReplacement.replaceKey(session, nodeName, file);
     System.out.printf(
-        wasRecorded
-            ? "The member record already has this key for %s, so no further key is revoked.%n"
+        wasInUse
+            ? "%s already has this key, which stays valid. Peers refuse every other key.%n"
             : "The former key of %s is revoked.%n",
         nodeName);
     if (!uninformedNames.isEmpty()) {

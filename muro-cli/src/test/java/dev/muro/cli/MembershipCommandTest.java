@@ -1,11 +1,14 @@
 package dev.muro.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.net.operator.OperatorSession;
+import dev.muro.server.membership.KeyReplacement;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -121,6 +125,12 @@ class MembershipCommandTest {
             key, key.resolveSibling("node-0.crt.new"), key.resolveSibling("node-0.key.new"));
     ClusterCertificates.generateSelfSigned(leftover);
     String leftoverKey = Files.readString(leftover.privateKey());
+    OperatorSession session = ClusterDirectory.of(directory).readDescription().openSession();
+    assertThat(KeyReplacement.isKeyInUse(session, "hq-1", leftover.certificate())).isFalse();
+    assertThat(
+            KeyReplacement.isKeyInUse(
+                session, "hq-1", renewCertificate(key.resolveSibling("node-0.crt"))))
+        .isTrue();
 
     assertThat(runCommand("replace-key hq-1")).as(errors.toString()).isZero();
 
@@ -129,6 +139,17 @@ class MembershipCommandTest {
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE TABLE payments (id int PRIMARY KEY)");
     }
+  }
+
+  /** Returns a copy with the same key and another issuer. Nothing checks its signature. */
+  private Path renewCertificate(Path original) throws Exception {
+    byte[] encoded =
+        Base64.getMimeDecoder()
+            .decode(Files.readString(original).replaceAll("-----[A-Z ]+-----", ""));
+    return Files.writeString(
+        directory.resolve("renewed.der"),
+        new String(encoded, ISO_8859_1).replace("muro-cluster-", "bank-central-"),
+        ISO_8859_1);
   }
 
   private Connection connectToSite(String site) throws Exception {

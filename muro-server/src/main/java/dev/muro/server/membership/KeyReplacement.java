@@ -24,12 +24,16 @@ public final class KeyReplacement {
   private static final Operation<Membership, NoContent> STORE =
       new Operation<>("store-keys", Codec.of(Membership.class), Codec.of(NoContent.class));
 
+  private static final Operation<NoContent, Bytes> READ =
+      new Operation<>("read-key", Codec.of(NoContent.class), Codec.of(Bytes.class));
+
   record Request(long clusterId, String nodeName, Bytes publicKey) {}
 
   private KeyReplacement() {}
 
   static void registerOperations(
-      OperatorService operators, RunningNode node, NodeIdentity identity) {
+      OperatorService operators, RunningNode node, NodeIdentity identity, TlsFiles files) {
+    operators.register(READ, _ -> Bytes.wrap(files.readPublicKey().getEncoded()));
     operators.register(
         REPLACE,
         request -> {
@@ -54,6 +58,21 @@ public final class KeyReplacement {
       throws IOException {
     Member member = MembershipProtocol.fetchMembership(session).getAdmittedMember(nodeName);
     return member.publicKey().equals(TlsFiles.readMemberKey(certificate, member.id()));
+  }
+
+  /**
+   * Returns whether the record or the node {@code nodeName}, if it answers, has the key in {@code
+   * certificate}. The record lacks a founder's first key.
+   */
+  public static boolean isKeyInUse(OperatorSession session, String nodeName, Path certificate)
+      throws IOException {
+    Member member = MembershipProtocol.fetchMembership(session).getAdmittedMember(nodeName);
+    Bytes key = TlsFiles.readMemberKey(certificate, member.id());
+    return member.publicKey().equals(key)
+        || session
+            .callAll(List.of(nodeName), READ, new NoContent(), MembershipProtocol.READ_TIMEOUT)
+            .responses()
+            .containsValue(key);
   }
 
   /**

@@ -121,7 +121,7 @@ public final class MembershipService implements AutoCloseable {
         versions ->
             new MembershipStore(node)
                 .updateMembership((membership, _) -> membership.withActiveVersion(versions.max())));
-    KeyReplacement.registerOperations(operators, node, identity);
+    KeyReplacement.registerOperations(operators, node, identity, config.tls().toFiles());
     new JoinHandler(node, config.tls().toFiles()).registerOperations(operators);
   }
 
