@@ -2,7 +2,6 @@ package dev.muro.exec.operator.scan;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +40,22 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   private final Iterator<Span> ranges;
   private final MemoryReservation memory;
 
-  /** One per slice; empty if blocks can't serve this scan. */
+  /** Null if blocks can't serve this scan, or if it is closed. */
+  private @Nullable BlockSource source;
+
+  /** One per slice; empty while their memory is not reserved. */
   private final List<SliceScan> slices = new ArrayList<>();
+
+  /** The last size of the buffers of {@link #slices}. New ones would grow to it again. */
+  private long bufferBytes;
 
   private final ColumnOperator rows = new RowConverter(this::readRows);
   private @Nullable TableCursor cursor;
   private Bytes cursorEnd = Bytes.EMPTY;
+
+  /** The rounds of {@link #cursor} in which {@link #slices} had their memory. */
   private int roundCount;
+
   private @Nullable MuroException failure;
   private Bytes minSuffix = Bytes.EMPTY;
 
@@ -63,16 +72,9 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
     scan = read.getScan(context.evaluation());
     this.ranges = ranges;
     memory = new MemoryReservation(context.memory());
-    BlockSource source = context.host().getBlockSource();
-    TableLayout layout = tableRead.table().layout();
+    source = streamSliceIndexes().findAny().isPresent() ? context.host().getBlockSource() : null;
     if (source != null) {
-
       context.memory().addResource(this);
-      for (int slice = 0; slice < layout.slices().size(); slice++) {
-        if (scan.slices().containsSlice(slice)) {
-          slices.add(new SliceScan(context, source, tableRead, slice));
-        }
-      }
     }
   }
 
@@ -103,20 +105,48 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   @Override
   public void close() {
     context.memory().removeResource(this);
+    source = null;
+    segment = rows;
+    releaseSlices();
+  }
+
+  private IntStream streamSliceIndexes() {
+    return IntStream.range(0, tableRead.table().layout().slices().size())
+        .filter(scan.slices()::containsSlice);
+  }
+
+  /**
+   * Opens {@link #slices} with the memory for one segment, or else closes them and returns false.
+   * Rows are slower, but need no buffers for each slice.
+   */
+  private boolean reserveSlices() {
+    BlockSource blocks = source;
+    if (blocks == null) {
+      return false;
+    }
+    if (!slices.isEmpty()) {
+      bufferBytes = slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum();
+    }
+    // The buffers grow while the segment is read, most of all if it builds blocks of wide rows.
+    if (!memory.tryResize(bufferBytes + BlockScan.BUILD_HEAP_BYTES)) {
+      releaseSlices();
+      return false;
+    }
+    if (slices.isEmpty()) {
+      streamSliceIndexes()
+          .forEach(slice -> slices.add(new SliceScan(context, blocks, tableRead, slice)));
+    }
+    return true;
+  }
+
+  private void releaseSlices() {
     slices.forEach(SliceScan::close);
     slices.clear();
-    segment = rows;
     memory.resize(0);
   }
 
   private ColumnOperator openSegment(Span range) {
-    long bufferBytes = slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum();
-    // The buffers grow while the segment is read, most of all if it builds blocks of wide rows.
-    if (!memory.tryResize(slices.isEmpty() ? 0 : bufferBytes + BlockScan.BUILD_HEAP_BYTES)) {
-      // Rows are slower, but need no buffers for each slice.
-      close();
-    }
-    Bytes end = findLocalEnd(range);
+    Bytes end = reserveSlices() ? findLocalEnd(range) : null;
     remainder = new Span(end == null ? range.end() : end, range.end());
     if (end == null) {
       cursor = context.tableReader().scanSuffixes(scan, range);
@@ -133,7 +163,7 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   }
 
   private @Nullable Bytes findLocalEnd(Span range) {
-    Bytes end = slices.isEmpty() || range.isEmpty() ? null : range.end();
+    Bytes end = range.isEmpty() ? null : range.end();
     for (int index = 0; index < slices.size() && end != null; index++) {
       end = slices.get(index).findLocalEnd(new Span(range.start(), end));
     }
@@ -148,8 +178,10 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
       cursor = null;
       return null;
     }
-    // A copy that lagged or waited for a prepare at the start can usually serve blocks soon after.
-    if (Integer.bitCount(++roundCount) == 1
+    // A shortage of memory ends with other queries, and testing for that is cheap. A copy that
+    // lagged or waited for a prepare can usually serve blocks soon too, but a view may block.
+    if ((!slices.isEmpty() || reserveSlices())
+        && Integer.bitCount(++roundCount) == 1
         && !matches.isEmpty()
         && cursor != null
         && !cursor.isFinished()) {
