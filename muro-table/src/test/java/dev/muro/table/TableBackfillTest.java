@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
@@ -23,6 +24,7 @@ import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.table.write.DeferredChecks;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
@@ -78,6 +80,41 @@ class TableBackfillTest {
     assertThat(
             store.listEntries(Span.USER).stream().mapToInt(entry -> entry.value().length()).sum())
         .isBetween(500_000, 5_000_000);
+  }
+
+  /** Beside hot rows, batches run one at a time, and each waits for locks and for its commit. */
+  @Test
+  @ExpectedFailure(bug = "slow-index-after-restart", message = "batches of the index build.*was: 3")
+  void indexOfANarrowColumnIsBatchedByTheBytesThatItWrites() {
+    List<ColumnDescriptor> columns = new ArrayList<>(COLUMNS);
+    columns.add(new ColumnDescriptor("document", SqlType.TEXT, true, null, false));
+    Catalog before =
+        Catalog.EMPTY.createTable(
+            defineTable(columns, new TableDefinition.KeyDefinition("items_pkey", List.of(0))),
+            _ -> 0);
+    MemoryTransaction wideRows = new MemoryTransaction();
+    new TableWriter(before, wideRows, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE)
+        .insertRows(
+            before.getTable("items"),
+            LongStream.range(0, ROW_COUNT)
+                .mapToObj(id -> new Object[] {id, id, "x".repeat(100_000), null})
+                .toList());
+    IndexDefinition index =
+        new IndexDefinition(
+            "items_code", "items", List.of(new IndexDefinition.Column("code", false)), false);
+    Catalog catalog = beginBackfill(before, RewriteTarget.of(before.createIndex(index)));
+    TableBackfill backfill =
+        new TableBackfill(catalog, catalog.getTable("items"), TableBackfill.Pass.COPY);
+
+    int batchCount = 0;
+    for (Span suffixes = StorageKeys.ALL_SUFFIXES; suffixes != null; batchCount++) {
+      suffixes =
+          backfill
+              .processBatch(wideRows, EvaluationContext.EMPTY, suffixes, ROW_COUNT + 1)
+              .remainder();
+    }
+
+    assertThat(batchCount).as("batches of the index build").isEqualTo(1);
   }
 
   @ParameterizedTest

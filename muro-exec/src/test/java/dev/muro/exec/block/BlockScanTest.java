@@ -17,6 +17,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Garbage;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.LocalView;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
@@ -158,6 +159,24 @@ class BlockScanTest {
 
     assertThatThrownBy(scan::run).hasMessageContaining("differs from the store");
     checkScan(random, lastTimestamp);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "first-audit-builds-blocks",
+      message = "rows that the first scan has built.*expected: 0L")
+  void firstScanAfterALoadFindsItsBlocks() throws IOException {
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
+    for (int step = 0; step < 100; step++) {
+      columns.runMaintenance();
+    }
+    long builtRowCount = columns.getBuiltRowCount();
+
+    scanBlocks(List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
+
+    assertThat(columns.getBuiltRowCount() - builtRowCount)
+        .as("rows that the first scan has built")
+        .isZero();
   }
 
   @Test
