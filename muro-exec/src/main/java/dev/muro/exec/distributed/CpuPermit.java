@@ -23,6 +23,12 @@ final class CpuPermit {
    */
   private static final long READ_HOLD_MILLIS = 10;
 
+  /** Exceeds the delay of any other waiter. The task cannot see a cancellation meanwhile. */
+  private static final long DEFERRAL_NANOS = 1_000_000_000;
+
+  /** Bounds the delay of a task that defers to tasks which do not free what it needs. */
+  private static final long MAX_TOTAL_DEFERRAL_NANOS = 5 * DEFERRAL_NANOS;
+
   /** Null for the root stage, which runs on the session's thread without a permit. */
   private final @Nullable PermitQueue permits;
 
@@ -42,6 +48,8 @@ final class CpuPermit {
 
   /** The total time with the permit when this task last let shorter ones overtake it. */
   private long overtakenAtWorkNanos;
+
+  private long totalDeferralNanos;
 
   CpuPermit(
       @Nullable PermitQueue permits,
@@ -65,9 +73,23 @@ final class CpuPermit {
       // Otherwise a task that often waits for reads would be overtaken after each of them.
       boolean hasUsedSlice = workNanos - overtakenAtWorkNanos > TIME_SLICE_NANOS;
       overtakenAtWorkNanos = hasUsedSlice ? workNanos : overtakenAtWorkNanos;
-      permits.requestPermit(clock.getAsLong(), hasUsedSlice ? workNanos : 0).join();
-      acquiredAtNanos = clock.getAsLong();
-      resumedAtNanos = acquiredAtNanos;
+      awaitGrant(permits.requestPermit(clock.getAsLong(), hasUsedSlice ? workNanos : 0));
+    }
+  }
+
+  private void awaitGrant(CompletableFuture<Boolean> grant) {
+    grant.join();
+    acquiredAtNanos = clock.getAsLong();
+    resumedAtNanos = acquiredAtNanos;
+  }
+
+  /** Passes the permit on if another task waits, and queues behind the tasks that do not defer. */
+  void deferToWaiters() {
+    if (permits != null && permits.isContended() && totalDeferralNanos < MAX_TOTAL_DEFERRAL_NANOS) {
+      long startNanos = clock.getAsLong();
+      release();
+      awaitGrant(permits.requestPermit(startNanos + DEFERRAL_NANOS, 0));
+      totalDeferralNanos += acquiredAtNanos - startNanos;
     }
   }
 

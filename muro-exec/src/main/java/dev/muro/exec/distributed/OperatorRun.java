@@ -120,6 +120,11 @@ final class OperatorRun implements TaskHost {
   }
 
   @Override
+  public void deferCpu() {
+    thread.permit().deferToWaiters();
+  }
+
+  @Override
   public Iterator<Span> iterateSuffixRanges() {
     return requireNonNull(chunks, "chunks").iterateRanges();
   }

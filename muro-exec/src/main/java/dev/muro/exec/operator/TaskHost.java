@@ -14,6 +14,9 @@ public interface TaskHost extends Cancellation {
   /** Lets another task compute if this one has had its share. */
   default void yieldCpu() {}
 
+  /** Lets the waiting tasks compute first, for a bounded time. Does not wait on an idle node. */
+  default void deferCpu() {}
+
   /**
    * Returns the suffix ranges that the task scans, in ascending order. Asking for one more takes it
    * from the work that other nodes could take over, so a scan asks only when it needs it.

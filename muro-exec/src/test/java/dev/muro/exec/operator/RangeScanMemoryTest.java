@@ -66,6 +66,7 @@ class RangeScanMemoryTest {
   private MemoryPool pool;
   private int roundCount;
   private int viewCount;
+  private int deferralCount;
   private boolean hasLocalCopy = true;
 
   private static Bytes createSuffix(int id) {
@@ -121,6 +122,19 @@ class RangeScanMemoryTest {
   }
 
   @Test
+  void defersToOtherTasksOnlyWhileMemoryIsShort() {
+    hasLocalCopy = false;
+    pool.reserve(OTHER_QUERY_BYTES);
+    RangeScanOperator scan = openScan();
+    readUntilRound(scan, 3);
+    pool.release(OTHER_QUERY_BYTES);
+
+    readRemainingRows(scan);
+
+    assertThat(deferralCount).isEqualTo(3);
+  }
+
+  @Test
   void readsRowsWhileTheShortageLasts() {
     pool.reserve(OTHER_QUERY_BYTES);
 
@@ -172,6 +186,11 @@ class RangeScanMemoryTest {
         new TaskHost() {
           @Override
           public void checkCancellation() {}
+
+          @Override
+          public void deferCpu() {
+            deferralCount++;
+          }
 
           @Override
           public BlockSource getBlockSource() {

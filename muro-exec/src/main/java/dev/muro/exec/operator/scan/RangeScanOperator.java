@@ -139,6 +139,18 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
     return true;
   }
 
+  /**
+   * Returns whether {@link #slices} have their memory. Without it, the tasks that may hold it
+   * compute first. See journal/bugs/memory-shortage-stalls-scans.md.
+   */
+  private boolean retryReservation() {
+    if (source == null || !slices.isEmpty() || reserveSlices()) {
+      return source != null;
+    }
+    context.host().deferCpu();
+    return reserveSlices();
+  }
+
   private void releaseSlices() {
     slices.forEach(SliceScan::close);
     slices.clear();
@@ -178,13 +190,12 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
       cursor = null;
       return null;
     }
-    // A shortage of memory ends with other queries, and testing for that is cheap. A copy that
-    // lagged or waited for a prepare can usually serve blocks soon too, but a view may block.
-    if ((!slices.isEmpty() || reserveSlices())
+    // A copy that lagged or waited for a prepare at the start can usually serve blocks soon after.
+    if (cursor != null
+        && !cursor.isFinished()
+        && retryReservation()
         && Integer.bitCount(++roundCount) == 1
-        && !matches.isEmpty()
-        && cursor != null
-        && !cursor.isFinished()) {
+        && !matches.isEmpty()) {
       @Nullable Object[] lastRow = matches.getLast().getRow();
       Bytes lastKey = (Bytes) Objects.requireNonNull(lastRow[lastRow.length - 1]);
       Span unread = new Span(StorageKeys.getSuffix(lastKey).successor(), cursorEnd);
