@@ -14,7 +14,8 @@ so it passed 5 s and got a new timeout. The optional fresh snapshot now gets 2 s
 
 | Open report | Cause |
 |---|---|
-| A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
+| A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. A [lack of memory for blocks](memory-shortage-stalls-scans.md) multiplied their work, which is fixed. |
+| Batch audits exceed 20 s in bursts, without a restart | A rewrite's trim deletes rows ahead of the scan, above its timestamp. Such blocks serve only that timestamp, so each audit builds its own. In one burst, a node built 640,000 rows in 20 s with 3.1 s of CPU time, and kept 18 of the 100 blocks. Each scan builds a row at most once. |
 | 57P03 and 40003 without a fault | One source was [a snapshot that missed a slow leader](unproven-snapshot-gets-57p03.md). With ten nodes on four cores, starved leaders also answer nothing for over 3.4 s. |
 | `SLOW_RECOVERY` after `outage-restart` | At load averages of 90 to 150 on 32 cores, the process needed 9.2, 14.6 and 16.8 s to open its port. Service followed 1.6, 4.1 and 0.2 s later. |
 | `LATE_REFUSAL` of a fresh statement, after up to 10.7 s | Mostly at or beside a node that had just started, under the same load. Not diagnosed. |
@@ -49,9 +50,10 @@ All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in
 | Before the [fix for rewrites](slow-index-after-restart.md), on three or four shared cores | 31001, 31002, 41011 | All failed: rewrites of up to 113 s, an audit over 20 s, an `UNJUSTIFIED_REFUSAL` |
 | With it, on four cores and with the quick compiler | 61001 on 5 × 1, 12 faults | 24 `CONNECTION_LOST` of batch audits, 1 `NO_RECOVERY` by those and a rewrite of 59 s, 1 [`LATE_REFUSAL`](refusal-after-long-lock-wait.md) |
 | At protocol version 9, on four cores beside other tests | 1 on 3 × 1: the three rounds of `FaultRoundTest`, and its last one once more | Passed |
+| 579a3534 | 30011 and 30013 on 5 × 1, 30012 on 3 × 2: one round of all faults | [30011 failed](memory-shortage-stalls-scans.md): 1 `CONNECTION_LOST`, 1 `NO_RECOVERY` |
 
 **The batch audits of seed 61001** had a median of 0.3 to 4 s in most intervals, and timed out in bursts. On idle cores, five concurrent audits of tables of that size take 1.3 to 2.4 s without blocks.
 A further run had `EXPLAIN ANALYZE` beside it and extra rows, so its verdict does not count. Its only slow audits, of 7 to 13 s, followed `kill-all`: five JVMs started on four cores, and all gateways sent
-their scans to one node. The payloads compress twentyfold, and chunks are cut by stored bytes, so each table was one chunk. Cutting by rows was not tried. The bursts without a restart are not explained.
+their scans to one node. The payloads compress twentyfold, and chunks are cut by stored bytes, so each table was one chunk. Cutting by rows was not tried.
 
 One warm-up of payday on `region`, on a busy machine, also retried 1,790 errors 57P03 without a fault. Their cause is not known.

@@ -11,3 +11,5 @@ In six traced runs on a quiet machine, no teller got 57P03. In the four with a p
 Ten nodes on four cores did give 57P03: a leader's loop got no CPU time, it handed its groups to an equally starved voter, and neither answered for over 3.4 s. That is a lack of CPU time.
 
 **Workaround.** Raise the traffic gradually after a load.
+
+**Test.** None. The misses come from saturated cores, and simulated work takes no time. That spans become resident only after reads is intended, and `ResidencyTest` asserts it.

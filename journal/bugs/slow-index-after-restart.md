@@ -16,5 +16,7 @@
 - **A later regression** made rewrites take up to 113 s. Each batch was charged its whole duration, lock waits and round trips included, against the 0.05 cores of jobs.
   Under a backlog, every batch of the copy and of both checksums thus paused for up to 2 s. A batch is now charged at most 50 ms, and a client's rewrite gets 0.35 cores.
   In one run of `muro check` on four cores, the slowest rewrite then took 59 s, across a restart. Such a rewrite of 225,000 rows costs 24 core-seconds over three copies with the quick compiler, and takes 17 s on idle cores.
+- **A log line per batch** on four saturated cores showed a steady pace, without a lost wake-up or a chain of retries. A batch of 4,096 rows took 0.1 to 1.4 s, and paused for 92 to 172 ms.
+  A change of slices makes four passes: the copy, two checksums and the trim. One of about 200,000 rows spent 45 s in the first three and 24 s in the last.
 - **Cost:** The postponed job copies its rows again, once.
-- **Test:** `QueuedIndexBuildTest`.
+- **Test:** `QueuedIndexBuildTest`. For the open part, `TableBackfillTest.indexOfANarrowColumnIsBatchedByTheBytesThatItWrites` counts the batches; it does not show their duration.
