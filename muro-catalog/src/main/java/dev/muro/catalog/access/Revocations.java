@@ -30,8 +30,10 @@ public final class Revocations {
     List<SecuredObject> addedObjects =
         newObjects.stream().filter(object -> !oldObjects.contains(object)).toList();
     for (SecuredObject object : oldObjects) {
-      // An object that has lost its name may have become any added one.
-      for (SecuredObject successor : newObjects.contains(object) ? List.of(object) : addedObjects) {
+      for (SecuredObject successor :
+          newObjects.contains(object)
+              ? List.of(object)
+              : listSuccessors(object, before, after, addedObjects)) {
         if (successor.kind() == object.kind()
             && !isRetained(oldAccess.getAcl(object), newAccess.getAcl(successor))) {
           return true;
@@ -39,6 +41,17 @@ public final class Revocations {
       }
     }
     return false;
+  }
+
+  /** An object that has lost its name may have become any added one, unless it has kept its id. */
+  private static List<SecuredObject> listSuccessors(
+      SecuredObject object, Catalog before, Catalog after, List<SecuredObject> addedObjects) {
+    return before
+        .findTable(object.name())
+        .filter(_ -> object.kind() == SecuredObject.Kind.TABLE)
+        .map(table -> after.tables().get(table.id()))
+        .map(renamed -> List.of(SecuredObject.ofTable(renamed.name())))
+        .orElse(addedObjects);
   }
 
   private static Set<SecuredObject> collectPermanentObjects(Catalog catalog) {

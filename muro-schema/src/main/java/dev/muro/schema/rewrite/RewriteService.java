@@ -7,6 +7,7 @@ import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
@@ -249,7 +250,7 @@ public final class RewriteService implements LayoutRewriter {
           context.directory().getLayout().getRoutes().stream()
               .map(route -> SpanSets.intersect(route.descriptor().spans(), List.of(Span.USER)))
               .filter(spans -> !spans.isEmpty() && SpanSets.intersect(spans, fencedKeys).isEmpty())
-              .map(spans -> Span.ofKey(spans.getFirst().start()))
+              .map(spans -> Span.ofKey(chooseFenceKey(spans)))
               .toList();
       if (missingKeys.isEmpty()) {
         return;
@@ -261,6 +262,19 @@ public final class RewriteService implements LayoutRewriter {
       fencedKeys.clear();
       fencedKeys.addAll(allKeys);
     }
+  }
+
+  /** Returns a key of {@code spans}, if possible one after all rows of its key space. */
+  private static Bytes chooseFenceKey(List<Span> spans) {
+    for (Span span : spans) {
+      Bytes key =
+          StorageKeys.createKey(
+              StorageKeys.getKeySpaceId(span.start()), StorageKeys.ALL_SUFFIXES.end());
+      if (span.contains(key)) {
+        return key;
+      }
+    }
+    return spans.getFirst().start();
   }
 
   public DroppedColumnEraser createColumnEraser() {

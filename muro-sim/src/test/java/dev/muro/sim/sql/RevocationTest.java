@@ -3,10 +3,15 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +151,25 @@ class RevocationTest {
   }
 
   @Test
+  void renameBesideANewTableIsNoRevocation() {
+    cluster.runStatement(0, "CREATE TABLE salaries (id int)");
+    cluster.runStatement(0, "GRANT SELECT ON salaries TO clerk");
+    partitionSites();
+
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node ->
+                SqlSession.runTransaction(
+                    node,
+                    false,
+                    "ALTER TABLE salaries RENAME TO wages",
+                    "CREATE TABLE bonuses (id int)")));
+
+    assertThat(cluster.runStatement(0, "TABLE wages UNION TABLE bonuses").rows()).isEmpty();
+  }
+
+  @Test
   void staleReadsEndWithThePrivilegeAge() {
     cluster.runStatement(0, "ALTER SYSTEM SET muro.max_privilege_age = '5s'");
     partitionSites();
@@ -172,6 +196,20 @@ class RevocationTest {
             }));
 
     assertThat(cluster.runStatement(0, QUERY).rows().getFirst()).containsExactly(7L);
+  }
+
+  @Test
+  void revocationRejectsNoScanOfAnEarlierVersion() {
+    SqlNode node = cluster.getFirstNode();
+    Catalog earlier = node.getCatalog();
+    Span rows = StorageKeys.createSpan(earlier.getTable("accounts").id(), StorageKeys.ALL_SUFFIXES);
+    cluster.runStatement(0, "REVOKE tellers FROM clerk");
+
+    KvTransaction reader = node.getData().client().begin(earlier.version(), null);
+    List<ReadResult> results =
+        cluster.await(reader.read(List.of(new ReadRequest.Scan(rows, false, 10, 1024))));
+
+    assertThat(results.getFirst().rows()).hasSize(1);
   }
 
   private void partitionSites() {
