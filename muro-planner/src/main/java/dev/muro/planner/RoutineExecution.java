@@ -278,11 +278,12 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
           "cannot change the schema in a read-only transaction");
     }
     EvaluationContext arguments = createEvaluation(values);
-    long rowCount = host.changeSchema(catalog -> binder.apply(catalog, arguments), arguments);
+    SchemaChangeHost.Result result =
+        host.changeSchema(catalog -> binder.apply(catalog, arguments), arguments);
     for (RoutineExecution execution = this; execution != null; execution = execution.parent) {
-      execution.caller.checkCanContinueIn(getCatalog());
+      execution.caller.checkCanContinueIn(result.before(), getCatalog());
     }
-    return rowCount;
+    return result.rowCount();
   }
 
   @Override

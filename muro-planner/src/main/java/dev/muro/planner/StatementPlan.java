@@ -29,6 +29,7 @@ import dev.muro.types.expr.Expression;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -281,17 +282,17 @@ public final class StatementPlan {
   }
 
   /**
-   * Fails with 55006 unless a running execution stays correct after a routine has made {@code
-   * changed}.
+   * Fails with 55006 unless a running execution stays correct after a routine has changed {@code
+   * before} to {@code after}. Fences guard it against the changes of other transactions.
    */
-  void checkCanContinueIn(Catalog changed) {
+  void checkCanContinueIn(Catalog before, Catalog after) {
     // A write also depends on the tables that reference its own or are stored with it.
     boolean writes = !listModifiers().isEmpty();
     for (TableDescriptor table : catalog.tables().values()) {
       if ((writes || readColumns.containsKey(table.id()))
-          && (!table.equals(changed.tables().get(table.id()))
+          && (!Objects.equals(before.tables().get(table.id()), after.tables().get(table.id()))
               || (writes
-                  && !catalog.listForeignKeysTo(table).equals(changed.listForeignKeysTo(table))))) {
+                  && !before.listForeignKeysTo(table).equals(after.listForeignKeysTo(table))))) {
         throw new MuroException(
             SqlState.OBJECT_IN_USE,
             "cannot change table \"" + table.name() + "\" during a statement that depends on it");

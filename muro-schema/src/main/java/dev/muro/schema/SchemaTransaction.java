@@ -16,11 +16,9 @@ import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
-import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.schema.lease.ViewLocks;
 import dev.muro.schema.rewrite.AllowedSitePlacer;
@@ -49,7 +47,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -85,11 +82,7 @@ public final class SchemaTransaction {
 
   private StoredCatalog original;
   private StoredCatalog current;
-  private boolean isLocked;
-
-  /** Releases the catalog's lock; null unless a savepoint precedes that. */
-  private @Nullable Runnable lockRelease;
-
+  private @Nullable CatalogLock lock;
   private boolean hasRebased;
   private boolean isUndone = true;
 
@@ -117,35 +110,39 @@ public final class SchemaTransaction {
   /**
    * Locks the catalog and makes it the base. Returns false if {@code validator} rejects it, or it
    * conflicts with the changes so far; the transaction must then end.
+   *
+   * @param isForCommit whether no statement follows
    */
-  public boolean tryLockCatalog(ReadMode mode, Predicate<StoredCatalog> validator) {
-    AtomicReference<@Nullable StoredCatalog> result = new AtomicReference<>();
-    Runnable read = () -> result.set(store.lockCatalog(transaction, mode));
-    Runnable release = null;
-    if (transaction.hasSavepoint()) {
-      release = transaction.runRevocableReads(read);
-    } else {
-      read.run();
-    }
-    StoredCatalog locked = Objects.requireNonNull(result.get());
+  public boolean tryLockCatalog(
+      ReadMode mode, boolean isForCommit, Predicate<StoredCatalog> validator) {
+    CatalogLock acquired = new CatalogLock(store, transaction, mode);
+    StoredCatalog locked = acquired.acquireLock(isForCommit);
     try {
-      checkNotRestoring(locked);
-      if (release != null) {
-        // The base outlasts that read, and so must be replicated.
-        Futures.await(transaction.confirmReads());
-      }
+      CatalogLock.checkNotRestoring(locked);
       // The lock can be lost without notice, so the fences of a concurrent change must still apply.
-      isLocked =
-          validator.test(locked)
-              && tryRebase(locked)
-              && !(hasRebased && reserver.hasLostReservations());
+      if (validator.test(locked)
+          && tryRebase(locked)
+          && !(hasRebased && reserver.hasLostReservations())) {
+        lock = acquired;
+      }
     } finally {
-      if (!isLocked && release != null) {
-        release.run();
+      if (lock == null) {
+        acquired.releaseLock();
       }
     }
-    lockRelease = isLocked ? release : null;
-    return isLocked;
+    return isLocked();
+  }
+
+  /** Returns whether the lock was yielded in a deadlock, and is not held again yet. */
+  public boolean isLockYielded() {
+    return lock != null && lock.isYielded();
+  }
+
+  /** Takes a yielded lock again. Fails with 40001 if {@code validator} rejects its catalog. */
+  public void reacquireLock(Predicate<StoredCatalog> validator) {
+    if (lock != null) {
+      lock.reacquireIfYielded(original, current.catalog(), validator);
+    }
   }
 
   /**
@@ -176,19 +173,19 @@ public final class SchemaTransaction {
   /** Returns the committed {@code newest} with these changes, even if they conflict. */
   public Catalog applyChangesTo(Catalog newest) {
     TemporaryChanges changes =
-        isLocked || newest.version() <= original.catalog().version()
+        isLocked() || newest.version() <= original.catalog().version()
             ? null
             : TemporaryChanges.findBetween(original.catalog(), current.catalog());
     return changes == null ? current.catalog() : changes.applyTo(newest);
   }
 
   public boolean isLocked() {
-    return isLocked;
+    return lock != null;
   }
 
   /** Returns whether no change is in effect, so that an ordinary commit can replace this one's. */
   public boolean isUndone() {
-    return isUndone && !isLocked;
+    return isUndone && !isLocked();
   }
 
   public StoredCatalog getBase() {
@@ -210,7 +207,7 @@ public final class SchemaTransaction {
   }
 
   public Checkpoint createCheckpoint() {
-    return new Checkpoint(original.catalog(), current.catalog(), isLocked, isUndone);
+    return new Checkpoint(original.catalog(), current.catalog(), isLocked(), isUndone);
   }
 
   /** Returns the catalog with this transaction's changes. Its version identifies nothing. */
@@ -220,7 +217,8 @@ public final class SchemaTransaction {
 
   /**
    * Returns to {@code earlier}, or to the base if that is null, and releases a later lock. The
-   * caller undoes the writes. The undone key spaces stay allocated, since the commit clears them.
+   * caller undoes the writes. While the lock stays, so do the undone key spaces, which the commit
+   * clears.
    */
   public void restoreSchema(@Nullable Checkpoint earlier) {
     Catalog base = original.catalog();
@@ -231,20 +229,22 @@ public final class SchemaTransaction {
                 ? earlier.schema()
                 : tryRebase(earlier, base);
     if (restored == null) {
-      throw createConflictError();
+      throw CatalogLock.createConflictError();
     }
     setCatalog(restored.raiseNextKeySpaceId(current.catalog().nextKeySpaceId()));
     alterations.undoChanges(current.catalog());
     isUndone = earlier == null || earlier.isUndone();
-    // The next change would reuse a key space that was not reserved, and has this one's locks.
-    if (lockRelease != null
+    // The next change reuses the key spaces that were not reserved.
+    List<Span> allocated = KeySpaceReserver.listUnreservedSpans(base, current.catalog());
+    if (lock != null
+        && lock.followsSavepoint()
         && (earlier == null || !earlier.isLocked())
-        && current.catalog().nextKeySpaceId() == base.nextKeySpaceId()) {
+        && lock.tryReleaseWith(allocated)) {
+      lock = null;
+      current = current.withCatalog(restored);
       discardLoadedRows();
-      usedSpans.removeAll(current.catalog().selectUsedSpans(usedSpans));
-      lockRelease.run();
-      lockRelease = null;
-      isLocked = false;
+      usedSpans.removeAll(restored.selectUsedSpans(usedSpans));
+      allocated.forEach(usedSpans::remove);
     }
   }
 
@@ -255,7 +255,7 @@ public final class SchemaTransaction {
 
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
-    checkNotRestoring(original);
+    CatalogLock.checkNotRestoring(original);
     isUndone = false;
     Catalog before = current.catalog();
     editSchema(change, context);
@@ -271,28 +271,17 @@ public final class SchemaTransaction {
 
   /** Without the lock, the requests of sequences must meet the fences after the base. */
   private Catalog getFencedCatalog() {
-    return isLocked
+    return isLocked()
         ? current.catalog()
         : current.catalog().withVersion(original.catalog().version());
-  }
-
-  private static void checkNotRestoring(StoredCatalog stored) {
-    if (stored.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
-      throw new MuroException(SqlState.OBJECT_IN_USE, "the schema cannot change during a restore");
-    }
-  }
-
-  private static MuroException createConflictError() {
-    return new MuroException(
-        SqlState.SERIALIZATION_FAILURE, "the schema changed during the transaction");
   }
 
   /** Returns {@code draft}, or repeats its {@code edit} if the lock may not last to the commit. */
   private RewriteTarget allocateKeySpaces(
       RewriteTarget draft, Function<Catalog, RewriteTarget> edit) {
     Catalog before = current.catalog();
-    boolean isRevocable = lockRelease != null && transaction.hasSavepoint();
-    return isLocked && (!isRevocable || reserver.changesConstrainedTable(before, draft.catalog()))
+    boolean isRevocable = lock != null && lock.followsSavepoint() && transaction.hasSavepoint();
+    return isLocked() && (!isRevocable || reserver.changesConstrainedTable(before, draft.catalog()))
         ? draft
         : reserver.repeatEdit(before, draft, edit);
   }
@@ -421,12 +410,13 @@ public final class SchemaTransaction {
    * Otherwise returns null, as it does without the lock, since the load needs the commit's version.
    */
   public @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
-    if (!isLocked
+    if (lock == null
         || original.catalog().tables().containsKey(table.id())
         || !table.foreignKeys().isEmpty()
         || table.hasInferredParent()
         || current.catalog().movesOrphans(table)
-        || new DataChanges(store, transaction).hasRows(current.catalog(), table)) {
+        || new DataChanges(store, transaction).hasRows(current.catalog(), table)
+        || !lock.forbidYield()) {
       return null;
     }
     setCatalog(
@@ -468,11 +458,19 @@ public final class SchemaTransaction {
   /**
    * Fences the affected tables, commits the transaction, which must hold the lock, and starts to
    * delete dropped data. After a failure the caller must roll back.
+   *
+   * @param validator as in {@link #reacquireLock}
    */
-  public void commit() {
+  public void commit(Predicate<StoredCatalog> validator) {
+    CatalogLock held = Objects.requireNonNull(lock, "a commit needs the catalog's lock");
+    if (!held.forbidYield()) {
+      reacquireLock(validator);
+      Catalog merged = held.mergeChanges(original, current.catalog(), validator);
+      original = held.getCommitted();
+      current = original.withCatalog(merged);
+    }
     Catalog before = original.catalog();
     Catalog after = current.catalog();
-    Invariants.check(isLocked, "schema changes were committed without the catalog's lock");
     usedSpans.removeAll(after.selectUsedSpans(usedSpans));
     if (usedSpans.isEmpty()
         && after.nextKeySpaceId() == before.nextKeySpaceId()
@@ -538,12 +536,13 @@ public final class SchemaTransaction {
 
   private void setCatalog(Catalog catalog) {
     // The caller has predicted that the change is temporary.
-    if (!isLocked
+    if (!isLocked()
         && TemporaryChanges.findBetween(original.catalog(), catalog) == null
         && !tryLockCatalog(
             ReadMode.EXPLICIT,
+            /* isForCommit= */ false,
             locked -> locked.catalog().version() == original.catalog().version())) {
-      throw createConflictError();
+      throw CatalogLock.createConflictError();
     }
     streamChangedTables(current.catalog(), catalog)
         .forEach(table -> usedSpans.addAll(table.listSpans()));

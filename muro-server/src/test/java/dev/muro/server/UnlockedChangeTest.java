@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.server.differential.SqlClient;
-import dev.muro.testing.ExpectedFailure;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +26,10 @@ class UnlockedChangeTest extends ClusterTestBase {
   private static final String CREATE_CONSTRAINED =
       "BEGIN; SAVEPOINT s; CREATE TABLE %s (id int, CONSTRAINT muro_placement"
           + " CHECK ('min_copies=3 allowed_sites=s1,s2,s3'::text IS NOT NULL));";
+
+  private static final String CREATE_LOANS_FUNCTION =
+      "CREATE OR REPLACE FUNCTION create_loans() RETURNS int LANGUAGE plpgsql AS"
+          + " 'BEGIN CREATE TABLE loans (id int); RETURN 1; END'";
 
   /** Has an open transaction while {@link #connection} changes the schema. */
   @AutoClose private SqlClient client;
@@ -138,6 +141,31 @@ class UnlockedChangeTest extends ClusterTestBase {
 
     assertThat(runRequest("SELECT obj_description('accounts'::regclass), balance FROM accounts"))
         .doesNotContain("cents");
+  }
+
+  @Test
+  void lateTemporaryTableCombinesNoNewFunctionWithOldRows() throws SQLException {
+    runRequest("BEGIN; TABLE accounts");
+
+    executeSql(
+        "BEGIN; UPDATE accounts SET balance = 1; CREATE OR REPLACE FUNCTION get_rate() RETURNS int"
+            + " RETURN 25; COMMIT");
+
+    assertThat(
+            client.runRequest(
+                "CREATE TEMP TABLE totals AS SELECT balance * get_rate() FROM accounts; COMMIT"))
+        .contains("error 40001");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "TABLE accounts; COMMIT", CREATE_REPORT + "COMMIT"})
+  void errorOfANewerCatalogValidatesTheSnapshot(String end) throws SQLException {
+    runRequest("BEGIN; TABLE accounts; SAVEPOINT s");
+
+    executeSql("BEGIN; UPDATE accounts SET balance = 500; DROP TABLE cards; COMMIT");
+
+    assertThat(client.runRequest("INSERT INTO cards VALUES (1)")).contains("error 42P01");
+    assertThat(client.runRequest("ROLLBACK TO s;" + end)).contains("error 40001");
   }
 
   @Test
@@ -260,37 +288,117 @@ class UnlockedChangeTest extends ClusterTestBase {
         .isLessThan(Catalog.FIRST_RESERVED_KEY_SPACE);
   }
 
-  @Test
-  @ExpectedFailure(bug = "undone-change-keeps-catalog-lock", message = "lock timeout")
-  void undoneConstrainedTableBlocksNoOther() throws SQLException {
-    runRequest(CREATE_CONSTRAINED.formatted("undone") + "ROLLBACK TO s");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "INSERT INTO undone VALUES (1), (2); SELECT FROM undone FOR UPDATE;",
+        "ALTER TABLE undone ADD PRIMARY KEY (id); INSERT INTO undone VALUES (1); TABLE undone;"
+      })
+  void undoneConstrainedTableBlocksNoOther(String use) throws SQLException {
+    runRequest(CREATE_CONSTRAINED.formatted("undone") + use + "ROLLBACK TO s");
 
-    executeSql("SET lock_timeout = '200ms'", "CREATE TABLE loans (id int)");
+    executeSql("CREATE TABLE loans (id int PRIMARY KEY)", "INSERT INTO loans VALUES (1)");
+
+    runRequest("CREATE TABLE later AS SELECT 2 AS id; DROP TABLE cards; COMMIT");
+    assertThat(executeSql("TABLE loans UNION ALL TABLE later ORDER BY 1"))
+        .containsExactly("1", "2");
+    executeSql("DROP TABLE later");
   }
 
-  @Test
-  @ExpectedFailure(bug = "routine-change-follows-unrelated-one", message = "error 40001")
-  void routineChangesTheSchemaAfterAnUnrelatedChange() throws SQLException {
-    runRequest("BEGIN;" + CREATE_REPORT);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DO $$ BEGIN CREATE TABLE loans (id int); END $$",
+        "SELECT create_loans()",
+        "INSERT INTO uses SELECT create_loans()",
+        "SELECT count(get_rate()) FROM report; CREATE TABLE loans (id int)",
+        "DO $$ DECLARE r record; BEGIN FOR r IN TABLE accounts LOOP PERFORM create_loans();"
+            + " END LOOP; END $$; INSERT INTO cards VALUES (1)"
+      })
+  void routineChangesTheSchemaAfterAnUnrelatedChange(String change) throws SQLException {
+    executeSql(CREATE_LOANS_FUNCTION);
+    runRequest("BEGIN;" + CREATE_REPORT + "DO $$ BEGIN PERFORM FROM report; END $$");
 
-    executeSql("TRUNCATE cards");
+    executeSql("ALTER TABLE cards ADD holder text");
 
-    runRequest("DO $$ BEGIN CREATE TABLE loans (id int); END $$; COMMIT");
+    runRequest(change + "; COMMIT");
+    assertThat(executeSql("TABLE loans")).isEmpty();
   }
 
-  @Test
-  @ExpectedFailure(bug = "temporary-commit-aborts-migration", message = "error 40001")
-  void commitOfATemporaryTableAbortsNoMigrationThatWaitsForItsRow() throws Exception {
-    runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM accounts FOR UPDATE");
+  /** The plan is bound before the other change, and uses its first key after the routine's. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO cards SELECT create_loans() | BEGIN; CREATE INDEX ON cards ((-id)); COMMIT
+          PERFORM (SELECT 1 FROM cards WHERE id = n) FROM create_loans() n | TRUNCATE cards
+          """)
+  void runningPlanUsesNoKeyOfAChangedTable(String statement, String change) throws SQLException {
+    executeSql(CREATE_LOANS_FUNCTION);
+    runRequest("SET test.statement = 'DO $$ BEGIN " + statement + "; END $$'");
+    runRequest("BEGIN; INSERT INTO uses VALUES (get_rate())");
+
+    executeSql(change);
+
+    assertThat(
+            client.runRequest(
+                "DO $$ BEGIN EXECUTE current_setting('test.statement'); END $$; COMMIT"))
+        .contains("error 40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | SELECT FROM accounts FOR UPDATE | UPDATE accounts SET balance = 6
+          true | SELECT FROM accounts FOR UPDATE | UPDATE accounts SET balance = 6
+          false | UPDATE accounts SET balance = 6 | ALTER TABLE accounts ADD CHECK (balance > 0)
+          false | SELECT pg_advisory_xact_lock(2) | SELECT pg_advisory_xact_lock(2)
+          """)
+  void commitOfATemporaryTableAbortsNoMigrationThatWaitsForItsRow(
+      boolean isMigrationOlder, String lock, String wait) throws Exception {
     try (SqlClient migration = cluster.connectClient(2)) {
-      migration.runRequest("BEGIN; CREATE TABLE loans (id int)");
-      CompletableFuture<String> response =
-          CompletableFuture.supplyAsync(
-              () -> migration.runRequest("SELECT FROM accounts FOR UPDATE; COMMIT"));
-      awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+      commitBesideMigration(migration, isMigrationOlder, CREATE_REPORT + lock, wait);
 
-      assertThat(client.runRequest("COMMIT") + response.join()).doesNotContain("error ");
+      assertSqlState("55P03", "SET lock_timeout = '100ms'; CREATE TABLE other ()");
+      assertThat(migration.runRequest("INSERT INTO loans VALUES (7); COMMIT"))
+          .doesNotContain("error ");
     }
+    assertThat(runRequest("SELECT name || id FROM report")).contains("a1");
+    assertThat(executeSql("TABLE loans")).containsExactly("7");
+  }
+
+  @Test
+  void migrationThatHasYieldedDropsNothingThatATemporaryViewUses() throws Exception {
+    try (SqlClient migration = cluster.connectClient(2)) {
+      commitBesideMigration(
+          migration,
+          false,
+          "CREATE TEMP VIEW names AS TABLE cards; SELECT FROM accounts FOR UPDATE",
+          "SELECT FROM accounts FOR UPDATE");
+
+      assertThat(migration.runRequest("DROP TABLE cards; COMMIT")).contains("error 40001");
+    }
+    runRequest("TABLE names");
+  }
+
+  /**
+   * Commits {@code changes} while {@code migration} has the catalog's lock and runs {@code wait}.
+   */
+  private void commitBesideMigration(
+      SqlClient migration, boolean isMigrationOlder, String changes, String wait) throws Exception {
+    migration.runRequest(isMigrationOlder ? "BEGIN; INSERT INTO uses VALUES (1)" : "BEGIN");
+    runRequest("BEGIN;" + changes);
+    migration.runRequest("CREATE TABLE loans (id int)");
+    CompletableFuture<String> response =
+        CompletableFuture.supplyAsync(() -> migration.runRequest(wait));
+    awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+
+    runRequest("COMMIT");
+    assertThat(response.join()).doesNotContain("error ");
   }
 
   private String runRequest(String sql) {

@@ -22,6 +22,7 @@ import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.RevocableReads;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,12 +73,12 @@ class ExplicitLockRetentionTest {
 
   @Test
   void waitForARevokedLockIsNoDeadlock() {
-    Runnable release =
-        holder.runRevocableReads(() -> cluster.await(lockAccount(holder, HOME_ACCOUNT)));
+    RevocableReads firstLock =
+        holder.runRevocableReads(() -> cluster.await(lockAccount(holder, HOME_ACCOUNT)), false);
     CompletableFuture<?> waiter = lockAccount(older, HOME_ACCOUNT);
     cluster.runFor(Duration.ofSeconds(1));
 
-    release.run();
+    firstLock.revoke();
     CompletableFuture<?> secondLock = lockAccount(holder, HOME_ACCOUNT);
     cluster.await(waiter);
     cluster.runFor(Duration.ofSeconds(2));

@@ -30,6 +30,11 @@ public final class BindException extends MuroException {
         && Stream.of("53", "57").noneMatch(getSqlState().getCode()::startsWith);
   }
 
+  /** Returns whether a lookup has met a change that is newer than {@code earlier}. */
+  public boolean showsChangeSince(Catalog earlier) {
+    return catalog.version() > earlier.version() && !dependencies.areUnchanged(earlier, catalog);
+  }
+
   public Dependencies getDependencies() {
     return dependencies;
   }

@@ -5,6 +5,7 @@ import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,13 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 sealed interface CatalogState {
+  /** Returns whether the catalog is known to be current, without waiting. */
+  default boolean isKnownCurrent() {
+    return !(this instanceof Pinned pinned)
+        || (pinned.requiredVersion().state() == Future.State.SUCCESS
+            && pinned.requiredVersion().resultNow() <= pinned.schema().catalog().version());
+  }
+
   /** No result depends on a catalog yet, so the next statement chooses it. */
   record Unbound() implements CatalogState {}
 

@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -7,6 +8,7 @@ import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.txn.api.KvTransaction;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Commits {@code owner}. Whatever the outcome, it holds nothing afterwards. */
@@ -43,10 +45,11 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
             access.transaction(),
             schemaChanges.getBase().catalog(),
             schemaChanges.getSchema().catalog());
-        schemaChanges.commit();
+        owner.catalog.getChanges().commitChanges();
       } else if (transaction != null) {
         if (owner.isLocking()) {
-          owner.catalog.skipUnrelatedFences(transaction, () -> {});
+          owner.analyticReads.addToReadSet(Duration.ZERO, CancellationScope::checkCancellation);
+          owner.catalog.skipUnrelatedFences(transaction, null);
           owner.catalog.validateReads(transaction);
         }
         Futures.await(transaction.commit());

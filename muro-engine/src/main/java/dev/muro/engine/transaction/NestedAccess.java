@@ -3,6 +3,7 @@ package dev.muro.engine.transaction;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.routine.SchemaChangeHost;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.planner.StatementPlan;
 import dev.muro.schema.SchemaTransaction;
@@ -45,14 +46,17 @@ record NestedAccess(
   }
 
   /**
-   * Applies the change that {@code binder} returns for the transaction's catalog.
+   * Applies the client's change that {@code binder} returns for the transaction's catalog.
    *
-   * @param isNested whether a routine makes the change
    * @return the row count, if the change has run a query
    */
-  OptionalLong applyChange(
-      Function<StoredCatalog, BoundStatement.SchemaChange> binder, boolean isNested) {
-    SchemaTransaction changes = new SchemaChangeLocker(this, binder, isNested).prepareChanges();
+  OptionalLong applyChange(Function<StoredCatalog, BoundStatement.SchemaChange> binder) {
+    return applyChange(
+        binder, new SchemaChangeLocker(this, binder, /* isNested= */ false).prepareChanges());
+  }
+
+  private OptionalLong applyChange(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder, SchemaTransaction changes) {
     BoundStatement.SchemaChange change = owner.catalog.getChanges().bindChange(binder);
     // A child's new path is not the client's change, and its pending triggers do not depend on it.
     Catalog attached = changes.getSchema().catalog();
@@ -100,15 +104,21 @@ record NestedAccess(
   }
 
   /** As {@link SchemaChangeHost#changeSchema}. */
-  long applyRoutineChange(
+  SchemaChangeHost.Result applyRoutineChange(
       Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation) {
     // A change may scan or copy rows, which an attempt with assumed writes does not have yet.
     owner.prepareIrreversibleEffect();
     owner.audit.recordNestedSchemaChange();
     try {
-      return new NestedAccess(owner, transaction, new RoutineStatementContext(context, evaluation))
-          .applyChange(locked -> binder.apply(locked.catalog()), /* isNested= */ true)
-          .orElse(0);
+      NestedAccess access =
+          new NestedAccess(owner, transaction, new RoutineStatementContext(context, evaluation));
+      Function<StoredCatalog, BoundStatement.SchemaChange> storedBinder =
+          stored -> binder.apply(stored.catalog());
+      SchemaTransaction changes =
+          new SchemaChangeLocker(access, storedBinder, /* isNested= */ true).prepareChanges();
+      Catalog before = changes.getSchema().catalog();
+      return new SchemaChangeHost.Result(
+          before, access.applyChange(storedBinder, changes).orElse(0));
     } catch (RewriteInProgressException e) {
       throw SchemaChangeExecutor.awaitRewrite(owner, e, null);
     }

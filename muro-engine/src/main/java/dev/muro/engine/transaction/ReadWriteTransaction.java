@@ -55,7 +55,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
   private final int attemptCount;
-  private final AnalyticReads analyticReads = new AnalyticReads(services.queries());
+  final AnalyticReads analyticReads = new AnalyticReads(services.queries());
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
   final ValidationLocks validationLocks = new ValidationLocks(services.snapshotConflicts());
   private final TransactionSavepoints savepoints =
@@ -73,7 +73,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   private boolean hasDeferredChecks;
 
-  /** Whether the snapshot precedes an advisory lock, so that later queries must not use it. */
+  /** Whether the snapshot precedes an advisory lock or an error's catalog. Queries then lock. */
   private boolean hasOutdatedSnapshot;
 
   /** Whether the next statement should begin {@link #deferredWrites}. */
@@ -370,7 +370,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
-  public long changeSchema(
+  public SchemaChangeHost.Result changeSchema(
       Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation) {
     return resumeStatement().applyRoutineChange(binder, evaluation);
   }
@@ -389,12 +389,12 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void confirmReads() {
-    awaitConfirmation(KvTransaction::confirmReads);
+    awaitConfirmation(catalog.getChanges()::confirmReads);
   }
 
   @Override
   public boolean tryConfirmReads() {
-    return transaction == null || transaction.tryConfirmReads(CONFIRMATION_TIMEOUT).join();
+    return catalog.getChanges().tryConfirmReads(transaction, CONFIRMATION_TIMEOUT);
   }
 
   @Override
@@ -529,6 +529,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void recordStatementError(MuroException error) {
     recordCaughtError(error);
+    if (transaction != null && catalog.showsNewerCatalog(error)) {
+      isLocking = true;
+      hasOutdatedSnapshot = true;
+      temporaryWrites.closeScope();
+    }
   }
 
   @Override

@@ -77,8 +77,7 @@ record SchemaChangeExecutor(
 
   private OptionalLong applyChange(KvTransaction transaction) {
     try {
-      return new NestedAccess(owner, transaction, context)
-          .applyChange(this::bindChange, /* isNested= */ false);
+      return new NestedAccess(owner, transaction, context).applyChange(this::bindChange);
     } finally {
       // Only now, since the change is bound again after a wait for the catalog's lock.
       owner.catalog.getChanges().recordStatement(statement.getBound());

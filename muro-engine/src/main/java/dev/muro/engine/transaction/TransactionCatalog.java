@@ -173,9 +173,9 @@ final class TransactionCatalog {
   /**
    * Continues {@code transaction} with the cached catalog if nothing that it has used has changed.
    * A change of a routine, type, grant, view or reference fences other tables too. It then runs
-   * {@code beginLocking} first.
+   * {@code beginLocking} first, which is null at the commit.
    */
-  void skipUnrelatedFences(KvTransaction transaction, Runnable beginLocking) {
+  void skipUnrelatedFences(KvTransaction transaction, @Nullable Runnable beginLocking) {
     ownChanges.followCache();
     StoredCatalog cached = store.getCache().getCurrent();
     Catalog newer = cached.catalog();
@@ -184,7 +184,10 @@ final class TransactionCatalog {
         && newer.version() > Math.max(comparedVersion, pinned.schema().catalog().version())) {
       comparedVersion = newer.version();
       if (reads.shouldSkipFences(pinned.schema(), cached)) {
-        beginLocking.run();
+        if (beginLocking != null) {
+          beginLocking.run();
+          ownChanges.validateSnapshot(transaction, pinned.schema().catalog(), newer);
+        }
         registration.setSchema(cached);
         registration.recordLocks();
         transaction.setSchemaVersion(newer.version());
@@ -370,7 +373,7 @@ final class TransactionCatalog {
    * deadline, so in an outage their wait must overlap that for a snapshot.
    */
   void requestTableLeases(CompiledStatement statement) {
-    if (leaseRequests == null && !isKnownCurrent(state)) {
+    if (leaseRequests == null && !state.isKnownCurrent()) {
       List<String> tableNames = statement.listTableNames();
       leaseRequests = tableNames.isEmpty() ? null : new TableLeaseRequests(services, tableNames);
     }
@@ -383,7 +386,7 @@ final class TransactionCatalog {
   ResultCursor executeWithCurrentRelations(
       CompiledStatement statement, Supplier<ResultCursor> execution) {
     CatalogState initialState = state;
-    if (isKnownCurrent(initialState)
+    if (initialState.isKnownCurrent()
         || (statement.getAction() instanceof BoundStatement.Explain explain
             && !explain.analyze())) {
       return execution.get();
@@ -400,7 +403,7 @@ final class TransactionCatalog {
     try {
       if (requests != null && !writesOnlyTable) {
         requests.awaitCurrentCache();
-        if (!isKnownCurrent(initialState) && !hasCurrentRelations(statement)) {
+        if (!initialState.isKnownCurrent() && !hasCurrentRelations(statement)) {
           throw createOutdatedError();
         }
       }
@@ -409,13 +412,6 @@ final class TransactionCatalog {
       cursor.close();
       throw e;
     }
-  }
-
-  /** Returns whether the catalog of {@code candidate} is known to be current, without waiting. */
-  private static boolean isKnownCurrent(CatalogState candidate) {
-    return !(candidate instanceof Pinned pinned)
-        || (pinned.requiredVersion().state() == Future.State.SUCCESS
-            && pinned.requiredVersion().resultNow() <= pinned.schema().catalog().version());
   }
 
   /**
@@ -472,6 +468,13 @@ final class TransactionCatalog {
     } else {
       reads.addExecutionError(error);
     }
+  }
+
+  /** Returns whether {@code error} shows a change that has followed the pinned catalog. */
+  boolean showsNewerCatalog(MuroException error) {
+    return state instanceof Pinned pinned
+        && error instanceof BindException failure
+        && failure.showsChangeSince(pinned.schema().catalog());
   }
 
   TransactionChanges getChanges() {

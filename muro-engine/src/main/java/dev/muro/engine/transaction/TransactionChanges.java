@@ -1,8 +1,10 @@
 package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.engine.EngineServices;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -13,8 +15,10 @@ import dev.muro.schema.store.TemporaryChanges;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,12 @@ final class TransactionChanges {
 
   /** The newest version that {@link #tryAdvance} has considered. */
   private long comparedVersion;
+
+  /** The keys whose fences the transaction has passed while plans of older catalogs could run. */
+  private List<Span> skippedSpans = List.of();
+
+  /** Whether one of those plans may be a cursor's, and so outlast its statement. */
+  private boolean hasOutdatedCursor;
 
   TransactionChanges(
       EngineServices services,
@@ -114,6 +124,10 @@ final class TransactionChanges {
   /** Moves unlocked changes to the cached catalog if possible. No statement may be running. */
   void followCache() {
     SchemaTransaction changes = catalog.findChanges();
+    if (changes != null && !skippedSpans.isEmpty() && !hasOutdatedCursor) {
+      changes.getTransaction().setLocalFence(List.of());
+      skippedSpans = List.of();
+    }
     if (changes != null
         && !changes.isLocked()
         && !mayReadSnapshot(changes)
@@ -132,10 +146,35 @@ final class TransactionChanges {
     var _ = lockCatalog(transaction, Activity.ENDED);
   }
 
+  /** Commits the changes, after {@link #lockForCommit}. */
+  void commitChanges() {
+    Objects.requireNonNull(catalog.findChanges()).commit(reads::areUnchangedIn);
+  }
+
+  /** Takes the catalog's lock again if a deadlock has made the transaction yield it. */
+  void reacquireLock() {
+    SchemaTransaction changes = catalog.findChanges();
+    if (changes != null) {
+      changes.reacquireLock(reads::areUnchangedIn);
+    }
+  }
+
+  /** As {@link KvTransaction#confirmReads}. Without its lock, others can use its key spaces. */
+  CompletableFuture<Void> confirmReads(KvTransaction transaction) {
+    reacquireLock();
+    return transaction.confirmReads();
+  }
+
+  /** As {@link KvTransaction#tryConfirmReads}. */
+  boolean tryConfirmReads(@Nullable KvTransaction transaction, Duration timeout) {
+    SchemaTransaction changes = catalog.findChanges();
+    return (changes == null || !changes.isLockYielded())
+        && (transaction == null || transaction.tryConfirmReads(timeout).join());
+  }
+
   private SchemaTransaction lockCatalog(KvTransaction transaction, Activity activity) {
     SchemaTransaction changes = findOrCreateChanges(transaction);
     if (!changes.isLocked()) {
-      Catalog base = changes.getBase().catalog();
       // A client that has seen results of its changes cannot be replayed, so it keeps the lock.
       ReadMode mode =
           catalog.isSingleStatement() || options.mayDeferChecks()
@@ -143,15 +182,13 @@ final class TransactionChanges {
               : ReadMode.EXPLICIT;
       if (!changes.tryLockCatalog(
           mode,
+          activity == Activity.ENDED,
           locked ->
-              canContinueIn(changes, locked.catalog(), activity) && reads.areUnchangedIn(locked))) {
+              trySkipFences(changes, locked.catalog(), activity) && reads.areUnchangedIn(locked))) {
         services.catalogStore().refreshCache();
         throw new RetryTransactionException("the schema changed during the transaction");
       }
       reads.tryAdvanceTo(changes.getBase().catalog());
-      if (activity != Activity.ENDED) {
-        validateSnapshotSince(base, changes);
-      }
       catalog.setChanges(changes);
     }
     return changes;
@@ -178,7 +215,7 @@ final class TransactionChanges {
             && reads.tryAdvanceTo(newer)
             && changes.tryRebase(cached);
     if (isAdvanced) {
-      validateSnapshotSince(base, changes);
+      validateSnapshot(changes.getTransaction(), base, newer);
     }
     return isAdvanced;
   }
@@ -188,14 +225,38 @@ final class TransactionChanges {
     return !changes.getTransaction().getPrivateScope().isClosed();
   }
 
-  /** A snapshot may lack the rows of the permanent changes that have followed {@code earlier}. */
-  private void validateSnapshotSince(Catalog earlier, SchemaTransaction changes) {
-    Catalog base = changes.getBase().catalog();
-    if (base.version() != earlier.version()
+  /** A snapshot may lack the rows of the permanent changes from {@code base} to {@code newer}. */
+  void validateSnapshot(KvTransaction transaction, Catalog base, Catalog newer) {
+    if (newer.version() != base.version()
         && reads.reliesOnFences()
-        && TemporaryChanges.findBetween(earlier, base) == null) {
-      changes.getTransaction().getPrivateScope().close();
+        && TemporaryChanges.findBetween(base, newer) == null) {
+      transaction.getPrivateScope().close();
     }
+  }
+
+  /**
+   * Like {@link #canContinueIn}, but also permits running plans that have used no fenced key so
+   * far. The gateway then rejects those keys, in place of the fences up to {@code newer}.
+   */
+  private boolean trySkipFences(SchemaTransaction changes, Catalog newer, Activity activity) {
+    Catalog base = changes.getBase().catalog();
+    if (activity != Activity.ENDED) {
+      validateSnapshot(changes.getTransaction(), base, newer);
+    }
+    if (canContinueIn(changes, newer, activity)) {
+      return true;
+    }
+    List<Span> fencedSpans = FencedSpans.listForSession(base, newer, temporarySchema.get());
+    // A running routine finds the routines that it calls in the newer catalog.
+    if (!reads.areNamesUnchanged(base, newer)
+        || (!fencedSpans.isEmpty() && SchemaObjects.affectsAllTables(base, newer))
+        || changes.getTransaction().mayUseKeysIn(fencedSpans)) {
+      return false;
+    }
+    hasOutdatedCursor |= !reads.areCursorsUnaffected(base, newer);
+    skippedSpans = SpanSets.union(skippedSpans, SpanSets.normalize(fencedSpans));
+    changes.getTransaction().setLocalFence(skippedSpans);
+    return true;
   }
 
   /** Returns whether no fence up to {@code newer} would reject what the transaction has begun. */
@@ -210,7 +271,6 @@ final class TransactionChanges {
       return false;
     }
     if (activity == Activity.IN_STATEMENT) {
-      // A running write cannot continue after a change of any table, even a temporary one.
       return FencedSpans.listForChange(base, newer).isEmpty();
     }
     List<Span> fencedSpans = FencedSpans.listForSession(base, newer, temporarySchema.get());

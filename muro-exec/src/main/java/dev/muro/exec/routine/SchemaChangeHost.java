@@ -8,10 +8,14 @@ import java.util.function.Function;
 /** A transaction in which routines can change the schema. */
 public interface SchemaChangeHost {
   /**
-   * Applies the change that {@code binder} returns for the locked catalog, and returns its row
-   * count.
+   * The outcome of one change.
+   *
+   * @param before the catalog to which it was applied, with the changes of other transactions
    */
-  long changeSchema(
+  record Result(Catalog before, long rowCount) {}
+
+  /** Applies the change that {@code binder} returns for the locked catalog. */
+  Result changeSchema(
       Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation);
 
   /**

@@ -3,11 +3,15 @@ package dev.muro.schema.store;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DumpedPlacement;
 import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.BytesReader;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Allocates key spaces outside the catalog, for a transaction that may not hold the catalog's lock
@@ -66,6 +70,13 @@ public final class KeySpaceReserver {
                     || TablePlacement.findEffective(edited, table)
                         .filter(placement -> !placement.allowedSites().isEmpty())
                         .isPresent());
+  }
+
+  /** Returns the key spaces that {@code changed} has allocated since {@code base}. */
+  public static List<Span> listUnreservedSpans(Catalog base, Catalog changed) {
+    return IntStream.range(base.nextKeySpaceId(), changed.nextKeySpaceId())
+        .mapToObj(StorageKeys::createSpan)
+        .toList();
   }
 
   /** Returns whether a restore has reset the counter, which could then repeat these key spaces. */

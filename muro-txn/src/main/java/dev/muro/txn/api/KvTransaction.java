@@ -304,11 +304,20 @@ public interface KvTransaction extends LockingReader {
   }
 
   /**
-   * Runs {@code reads}, and returns the action that releases their locks alone and exempts them
-   * from validation. The caller then answers for whatever depends on them.
+   * Runs {@code reads}, which block, so that they can be revoked.
+   *
+   * @param requestsYield whether a deadlock first makes them ask their blockers to yield
    */
-  default Runnable runRevocableReads(Runnable reads) {
+  default RevocableReads runRevocableReads(Runnable reads, boolean requestsYield) {
     throw new UnsupportedOperationException("the transaction " + this + " cannot revoke reads");
+  }
+
+  /**
+   * Fences {@code spans} for this transaction until the next call. A read of their keys fails with
+   * 40001. After a write, so does the commit or that call.
+   */
+  default void setLocalFence(List<Span> spans) {
+    throw new UnsupportedOperationException("the transaction " + this + " has no local fence");
   }
 
   /**

@@ -320,7 +320,7 @@ final class LockingSession {
     }
   }
 
-  MuroException abortForDeadlock() {
+  private MuroException abortForDeadlock() {
     MuroException error =
         explicitLocks.recordLoss("it waited while another transaction needed its locks");
     owner.releaseLocks();
@@ -334,16 +334,18 @@ final class LockingSession {
   }
 
   /** Implements {@link Transaction#runRevocableReads}, on the transaction's thread. */
-  Runnable runRevocableReads(Runnable reads) {
-    int firstIndex = readSet.getReadCount();
-    long savepointNumber = owner.startSavepoint();
-    reads.run();
-    var _ = owner.startSavepoint();
-    int endIndex = readSet.getReadCount();
-    return () -> {
-      gateway.node().execute(() -> readSet.revokeReads(firstIndex, endIndex));
-      owner.releaseNumbers(savepointNumber, savepointNumber);
-    };
+  RevocableLocks runRevocableReads(Transaction transaction, Runnable reads, boolean requestsYield) {
+    RevocableLocks locks =
+        new RevocableLocks(transaction, gateway, owner, readSet, reads, requestsYield);
+    deadlocks.setRevocableLocks(locks);
+    return locks;
+  }
+
+  /** Ends a deadlock in which the transaction waits outside the lock tables. */
+  CompletableFuture<Void> resolveExternalDeadlock() {
+    return deadlocks.tryYieldToWaiter()
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(abortForDeadlock());
   }
 
   CompletableFuture<Boolean> hasReadIn(List<Span> spans) {

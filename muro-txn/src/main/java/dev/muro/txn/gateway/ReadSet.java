@@ -138,6 +138,25 @@ final class ReadSet {
     escalatedIndexes.values().removeIf(revokedIndexes::get);
   }
 
+  /** Exempts the reads that lie within one of {@code spans} from validation. */
+  void revokeReadsWithin(List<Span> spans) {
+    for (int index = 0; index < reads.size(); index++) {
+      ObservedRead read = reads.get(index);
+      if (SpanSets.subtract(List.of(read.range().toSpan()), spans).isEmpty()) {
+        revokeReads(index, index + 1);
+        snapshotRanges.remove(new ReadRange(read.range(), read.filter()));
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code group} has served a read from {@code firstIndex} to {@code endIndex}.
+   */
+  boolean hasReadOf(GroupId group, int firstIndex, int endIndex) {
+    return IntStream.range(firstIndex, Math.min(endIndex, reads.size()))
+        .anyMatch(index -> reads.get(index).stamp().group().equals(group));
+  }
+
   /** Thread-safe. */
   int getReadCount() {
     return readCount;

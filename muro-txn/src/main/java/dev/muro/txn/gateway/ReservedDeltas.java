@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
@@ -13,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,14 @@ final class ReservedDeltas {
   void recordConfirmation() {
     followsReads = false;
     confirmed = true;
+  }
+
+  /** Reads the keys of {@code deltas} in {@code session}, and fails unless each delta applies. */
+  static CompletableFuture<Void> validateDeltas(
+      LockingSession session, ValueTransformer transformer, Map<Bytes, Bytes> deltas) {
+    return session
+        .read(deltas.keySet().stream().<ReadRequest>map(ReadRequest.Get::new).toList(), false)
+        .thenAccept(results -> checkDeltas(transformer, deltas, results.iterator()));
   }
 
   /** Fails unless each of {@code deltas} applies to its one of {@code results}. */

@@ -64,6 +64,7 @@ final class Transaction implements KvTransaction {
   private final @Nullable Decline previousDecline;
 
   private volatile @Nullable Decline decline;
+  private LocalFence localFence = LocalFence.NONE;
 
   Transaction(
       GatewayContext gateway,
@@ -114,11 +115,12 @@ final class Transaction implements KvTransaction {
   @Override
   public void releaseLocks(BooleanSupplier isDeadlocked) {
     if (Futures.await(submitRead(session::yieldLocks)) && isDeadlocked.getAsBoolean()) {
-      Futures.await(submitRead(() -> CompletableFuture.failedFuture(session.abortForDeadlock())));
+      Futures.await(submitRead(session::resolveExternalDeadlock));
     }
   }
 
   CompletableFuture<List<ReadResult>> startRead(ReadRound read, @Nullable HiddenWrites hidden) {
+    localFence.checkReads(read.requests());
     buffer.reserveReads(read.requests().size());
     return readThroughBuffer(read, hidden);
   }
@@ -267,8 +269,14 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public Runnable runRevocableReads(Runnable reads) {
-    return session.runRevocableReads(reads);
+  public RevocableLocks runRevocableReads(Runnable reads, boolean requestsYield) {
+    return session.runRevocableReads(this, reads, requestsYield);
+  }
+
+  @Override
+  public void setLocalFence(List<Span> spans) {
+    localFence.checkWrites(buffer);
+    localFence = new LocalFence(spans);
   }
 
   @Override
@@ -482,6 +490,7 @@ final class Transaction implements KvTransaction {
     SpilledWrites spill;
     CommitPart part;
     try {
+      localFence.checkWrites(buffer);
       validateUndoneDeltas();
       spill = buffer.finishSpilling(this::checkNotEnded);
       part = buffer.toCommitPart();
@@ -517,19 +526,9 @@ final class Transaction implements KvTransaction {
   /** The admission of a delta is a read of its key, which an undo does not take back. */
   private void validateUndoneDeltas() {
     Map<Bytes, Bytes> deltas = buffer.getUndoneDeltas();
-    if (deltas.isEmpty()) {
-      return;
+    if (!deltas.isEmpty()) {
+      Futures.await(submitRead(() -> ReservedDeltas.validateDeltas(session, transformer, deltas)));
     }
-    List<ReadRequest> reads =
-        deltas.keySet().stream().<ReadRequest>map(ReadRequest.Get::new).toList();
-    Futures.await(
-        submitRead(
-            () ->
-                session
-                    .read(reads, false)
-                    .thenAccept(
-                        results ->
-                            ReservedDeltas.checkDeltas(transformer, deltas, results.iterator()))));
   }
 
   @Override
