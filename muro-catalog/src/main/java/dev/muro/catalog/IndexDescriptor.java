@@ -152,14 +152,13 @@ public record IndexDescriptor(
   }
 
   /**
-   * Returns whether protocol version 8 may have computed entries with a back reference, for which
-   * it has other results. Since its nodes read the index, it is still written, but no query uses
-   * it.
+   * Returns whether protocol version 8 may have computed entries with a function for which it has
+   * other results. Since its nodes read the index, it is still written, but no query uses it.
    */
   public boolean hasOutdatedMatches() {
     return !isPlain()
         && (options == null || !options.hasCurrentMatches())
-        && containsNode(InvalidIndexes::mayMatchBackReference);
+        && containsNode(InvalidIndexes::mayDifferFromVersion8);
   }
 
   /** Returns this index without {@link #hasOutdatedMatches}, for a rebuild. */

@@ -2,6 +2,7 @@ package dev.muro.catalog;
 
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -66,8 +67,25 @@ public final class InvalidIndexes {
         && String.valueOf(operator.getValue()).matches("!?~\\*?");
   }
 
+  /** Returns whether {@code node} may have another result than in protocol version 8. */
+  public static boolean mayDifferFromVersion8(Expression node) {
+    return mayMatchBackReference(node)
+        || (node instanceof Expression.Call call
+            && switch (call.signature()) {
+              case "^(numeric,numeric)", "pow(numeric,numeric)", "power(numeric,numeric)" ->
+                  !(call.arguments().get(1) instanceof Expression.Constant exponent
+                      && exponent.getValue() instanceof BigDecimal count
+                      && count.scale() <= 0
+                      && count.precision() - count.scale() < 10);
+              case "decode(text,text)" ->
+                  !(call.arguments().get(1) instanceof Expression.Constant format
+                      && !"base64".equalsIgnoreCase(String.valueOf(format.getValue())));
+              default -> false;
+            });
+  }
+
   /** Returns whether {@code node} applies a regular expression that may have a back reference. */
-  public static boolean mayMatchBackReference(Expression node) {
+  private static boolean mayMatchBackReference(Expression node) {
     if (!(node instanceof Expression.Call call)
         || !(isQuantifiedMatch(call) || REGEX_SIGNATURE.matcher(call.signature()).matches())) {
       return false;

@@ -36,3 +36,5 @@ SELECT inet '::1%1'
 SELECT inet '12345::'
 SELECT cidr '10.0.0.1/8'
 DROP TABLE logins
+# The output of a single host has no prefix length, and its cast to text has one.
+SELECT concat(ip), concat_ws(',', 'x', ip), ip::name, quote_literal(ip), quote_nullable(ip), format('%L', ip), concat(ip::cidr) FROM (VALUES ('10.0.0.1'::inet), ('10.0.0.1/24'), ('::1'), ('::1.2.3.4/32'), (NULL)) t (ip)

@@ -94,3 +94,9 @@ UPDATE sources SET v = wrap_count(0) RETURNING v
 SELECT id FROM sources WHERE count_logged(-id) > 0 ORDER BY id LIMIT 2
 SELECT count(*), sum(n) FROM logged
 DROP FUNCTION write_directly, compare_counts, wrap_count, count_logged, log_number; DROP TABLE logged, sources
+# The value of RETURN is converted outside its block, and that of RETURN NEXT inside.
+CREATE FUNCTION return_text() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 'x'::text; EXCEPTION WHEN OTHERS THEN RETURN -1; END $$
+CREATE FUNCTION return_next_text() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT 'x'::text; EXCEPTION WHEN OTHERS THEN RETURN NEXT -1; END $$
+SELECT return_text()
+SELECT return_next_text()
+DROP FUNCTION return_text; DROP FUNCTION return_next_text

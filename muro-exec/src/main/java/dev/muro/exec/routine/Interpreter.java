@@ -63,6 +63,10 @@ final class Interpreter {
   private final Frame frame;
   private final RoutineHost host;
   private final List<@Nullable Object> results = new ArrayList<>();
+
+  /** Converts the value of RETURN once its blocks have ended, so no handler catches that error. */
+  private Runnable pendingReturn = () -> {};
+
   private long lastRowCount;
   private boolean isDeclaring;
   private @Nullable MuroException handledError;
@@ -77,6 +81,7 @@ final class Interpreter {
     RoutineDescriptor descriptor = routine.descriptor;
     try {
       Step outcome = runSteps(routine.body.steps());
+      pendingReturn.run();
       if (descriptor.returnsSet()) {
         return SqlArray.of(results);
       }
@@ -374,6 +379,14 @@ final class Interpreter {
     EmbeddedStatement statement = routine.bindStatement(value, frame);
     Object result = evaluate(statement);
     SqlType type = statement.getBound().resultColumns().getFirst().type();
+    if (routine.descriptor.returnsSet()) {
+      addConverted(result, type);
+    } else {
+      pendingReturn = () -> addConverted(result, type);
+    }
+  }
+
+  private void addConverted(@Nullable Object result, SqlType type) {
     SqlType expected = routine.descriptor.getResultType();
     if (result != null
         && expected.kind() == TypeKind.COMPOSITE

@@ -389,7 +389,8 @@ public final class ExpressionBuilder {
       return coerce(new Parameter(parameter.index(), type.withoutModifiers()), type, context);
     }
     if ((source.kind() == TypeKind.CHAR && type.kind() == TypeKind.BYTEA)
-        || (source.kind() == TypeKind.BOOLEAN && type.kind() == TypeKind.NAME)) {
+        || ((source.kind() == TypeKind.BOOLEAN || source.kind() == TypeKind.INET)
+            && type.kind() == TypeKind.NAME)) {
       // These casts read the output format.
       return coerce(formatAsText(expression), type, context);
     }
@@ -529,12 +530,21 @@ public final class ExpressionBuilder {
   }
 
   /**
-   * Applies the type's output format, which differs from its cast to text only for boolean and
-   * char.
+   * Applies the type's output format, which differs from its cast to text only for boolean, char
+   * and inet.
    */
   private Expression formatAsText(Expression expression) {
     if (expression.type().kind() == TypeKind.CHAR) {
       return buildFunction("bpcharout", List.of(expression));
+    }
+    if (expression.type().kind() == TypeKind.INET) {
+      // The output omits the prefix length of a single host.
+      return buildFunction(
+          "regexp_replace",
+          List.of(
+              castToText(expression),
+              Constant.of("^([0-9.]+)/32$|/128$", SqlType.TEXT),
+              Constant.of("\\1", SqlType.TEXT)));
     }
     return expression.type().kind() == TypeKind.BOOLEAN
         ? buildFunction("left", List.of(castToText(expression), Constant.of(1L, SqlType.INT4)))

@@ -36,11 +36,7 @@ final class MathFunctions {
   private MathFunctions() {}
 
   static void register(FunctionList functions) {
-    functions.addUnary(
-        "exp",
-        NUMERIC,
-        NUMERIC,
-        value -> roundExponential((BigDecimal) value, ((BigDecimal) value).scale()));
+    functions.addUnary("exp", NUMERIC, NUMERIC, value -> computeExponential((BigDecimal) value));
     functions.addUnary("ln", NUMERIC, NUMERIC, value -> roundLogarithm((BigDecimal) value));
     for (String name : List.of("log", "log10")) {
       functions.addUnary(
@@ -115,12 +111,29 @@ final class MathFunctions {
       return BigDecimal.ZERO.setScale(Numerics.MIN_SIGNIFICANT_DIGITS, RoundingMode.UNNECESSARY);
     }
     int minScale = Math.max(base.scale(), exponent.scale());
+    // PostgreSQL takes the result's scale from a logarithm of about eight digits.
+    BigDecimal logarithm = computeNaturalLogarithm(base, MathContext.DECIMAL128);
+    int estimateScale = Math.max(0, 8 - estimateLogarithmWeight(base, logarithm));
     double weight =
-        estimateWeight(computeNaturalLogarithm(base, MathContext.DECIMAL128).multiply(exponent));
+        estimateWeight(
+            logarithm
+                .setScale(estimateScale, RoundingMode.HALF_UP)
+                .multiply(exponent)
+                .setScale(estimateScale, RoundingMode.HALF_UP));
     MathContext precision =
         new MathContext(
             chooseScale((int) weight, minScale) + (int) Math.max(0, weight) + GUARD_DIGITS);
-    return roundExponential(computeNaturalLogarithm(base, precision).multiply(exponent), minScale);
+    return roundExponential(
+        computeNaturalLogarithm(base, precision).multiply(exponent), (int) weight, minScale);
+  }
+
+  /** Returns about the decimal exponent of {@code logarithm}, which is that of {@code base}. */
+  private static int estimateLogarithmWeight(BigDecimal base, BigDecimal logarithm) {
+    BigDecimal distance = base.subtract(BigDecimal.ONE).abs();
+    if (distance.compareTo(new BigDecimal("0.1")) > 0) {
+      return (int) StrictMath.log10(logarithm.abs().doubleValue());
+    }
+    return distance.signum() == 0 ? 0 : distance.precision() - distance.scale() - 1;
   }
 
   /** Returns the decimal logarithm of e to the power of {@code exponent}. */
@@ -138,8 +151,11 @@ final class MathFunctions {
         Numerics.MAX_DISPLAY_SCALE);
   }
 
-  private static BigDecimal roundExponential(BigDecimal exponent, int minScale) {
-    int weight = (int) estimateWeight(exponent);
+  private static BigDecimal computeExponential(BigDecimal exponent) {
+    return roundExponential(exponent, (int) estimateWeight(exponent), exponent.scale());
+  }
+
+  private static BigDecimal roundExponential(BigDecimal exponent, int weight, int minScale) {
     int scale = chooseScale(weight, minScale);
     MathContext precision = new MathContext(Math.max(0, scale + weight) + GUARD_DIGITS);
     BigDecimal reduced = exponent.max(BigDecimal.valueOf(-MAX_EXPONENT));

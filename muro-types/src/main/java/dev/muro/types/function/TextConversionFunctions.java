@@ -11,10 +11,13 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
+import dev.muro.types.NetworkAddress;
 import dev.muro.types.PaddedString;
 import dev.muro.types.SqlType;
 import dev.muro.types.Values;
+import dev.muro.types.format.NetworkText;
 import dev.muro.types.format.TextFormat;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -116,6 +119,7 @@ final class TextConversionFunctions {
         switch (value) {
           case Boolean flag -> flag.toString();
           case PaddedString padded -> padded.text();
+          case NetworkAddress address -> NetworkText.formatWithPrefixLength(address);
           default -> TextFormat.format(value, context.getTimeZone());
         };
     Values.checkTextLength(text.length());
@@ -222,12 +226,31 @@ final class TextConversionFunctions {
       return switch (format.toLowerCase(Locale.ROOT)) {
         case "hex" -> TextFormat.parse("\\x" + text, SqlType.BYTEA, EvaluationContext.EMPTY);
         case "escape" -> TextFormat.parse(text, SqlType.BYTEA, EvaluationContext.EMPTY);
-        case "base64" -> Bytes.wrap(Base64.getDecoder().decode(text.replaceAll("\\s", "")));
+        case "base64" -> decodeBase64(text.replaceAll("[ \t\r\n]", ""));
         default -> throw createError("unrecognized encoding: \"" + format + "\"");
       };
     } catch (IllegalArgumentException _) {
       throw createError("invalid base64 data");
     }
+  }
+
+  /** As in PostgreSQL, each group after the first padded one has as few bytes as that one. */
+  private static Bytes decodeBase64(String text) {
+    if (text.length() % 4 != 0) {
+      throw createError("invalid base64 end sequence");
+    }
+    int paddingIndex = text.indexOf('=');
+    if (paddingIndex >= 0 && paddingIndex % 4 < 2) {
+      throw createError("unexpected \"=\" while decoding base64 sequence");
+    }
+    byte[] decoded = Base64.getDecoder().decode(text.replace('=', 'A'));
+    int byteCount = paddingIndex < 0 ? decoded.length : paddingIndex / 4 * 3;
+    ByteArrayOutputStream result = new ByteArrayOutputStream();
+    result.write(decoded, 0, byteCount);
+    for (int offset = byteCount; offset < decoded.length; offset += 3) {
+      result.write(decoded, offset, paddingIndex % 4 - 1);
+    }
+    return Bytes.wrap(result.toByteArray());
   }
 
   private static MuroException createError(String message) {

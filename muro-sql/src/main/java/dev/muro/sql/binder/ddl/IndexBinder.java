@@ -72,7 +72,7 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
                 .filter(Objects::nonNull)
                 .anyMatch(
                     value ->
-                        Expressions.containsNode(value, InvalidIndexes::mayMatchBackReference)));
+                        Expressions.containsNode(value, InvalidIndexes::mayDifferFromVersion8)));
     if (options != null && options.isInverted()) {
       String name =
           columns.stream().map(IndexDefinition.Column::name).collect(Collectors.joining("_"));
@@ -126,14 +126,14 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
   }
 
   /** Returns null if the statement has none. */
-  private @Nullable IndexOptions bindOptions(boolean hasBackReference) {
+  private @Nullable IndexOptions bindOptions(boolean hasCorrectedFunction) {
     String method = create.method();
     boolean hasNullOrder =
         create.columns().stream().anyMatch(column -> column.nullsFirst() != column.descending());
     if (method.equals("btree")
         && !hasNullOrder
         && spellings.isEmpty()
-        && !hasBackReference
+        && !hasCorrectedFunction
         && create.includedColumns().isEmpty()
         && create.columns().stream().allMatch(column -> column.operatorClass() == null)) {
       return null;
@@ -155,7 +155,7 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
             .map(context.getNames().resolveTable(create.table())::getColumnIndex)
             .toList(),
         List.copyOf(spellings),
-        hasBackReference);
+        hasCorrectedFunction);
   }
 
   private String formatKeyClause(Statement.IndexColumn column) {
