@@ -8,6 +8,7 @@ import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.RetainedTypes;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObject;
@@ -226,11 +227,14 @@ record CatalogEditor(
             || !drop.names().stream().allMatch(SearchPath::isTemporarySchema)) {
           throw e;
         }
-        failure = e;
-        keptCount++;
+        result = RetainedTypes.moveToPublic(result, type.name());
+        if (UserType.findType(result, type.name()).isPresent()) {
+          failure = e;
+          keptCount++;
+        }
       }
     }
-    // A temporary type stays while a permanent object uses it, but the other objects do not.
+    // A temporary type stays while a permanent definition names it, but the other objects do not.
     if (failure != null) {
       if (keptCount == names.size()) {
         throw failure;

@@ -101,18 +101,27 @@ class TemporaryObjectTest extends ClusterTestBase {
   @Test
   void typeOfAPermanentColumnKeepsNoOtherTemporaryObject() throws Exception {
     executeAsGuest(
-        "RESET ROLE",
         "CREATE TEMP TABLE scratch (id int); CREATE TYPE pg_temp.grade AS ENUM ('a')",
-        "CREATE TABLE results AS SELECT 'a'::pg_temp.grade AS grade",
+        "CREATE DOMAIN pg_temp.mark AS pg_temp.grade; CREATE TYPE pg_temp.pair AS (mark pg_temp.mark)",
+        "RESET ROLE",
+        "CREATE TABLE results AS SELECT 'a'::pg_temp.grade AS grade, '(a)'::pg_temp.pair AS pair",
         "CREATE FUNCTION pg_temp.skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
         "CREATE TRIGGER skip_row BEFORE INSERT ON results FOR EACH ROW EXECUTE FUNCTION pg_temp.skip_row()");
 
     guest.close();
 
     awaitRow("SELECT 1 WHERE NOT EXISTS (SELECT FROM pg_class WHERE relname = 'scratch')");
-    assertThat(executeSql("INSERT INTO results TABLE results", "TABLE results"))
-        .containsExactly("a", "a");
-    executeSql("DROP TABLE results");
+    assertThat(
+            executeSql(
+                "INSERT INTO results TABLE results", "SELECT grade || pair::text FROM results"))
+        .containsExactly("a(a)", "a(a)");
+    assertThat(
+            executeSql(
+                "SELECT format_type(atttypid, NULL) || ' ' || pg_get_userbyid(typowner) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = 'results'::regclass AND attnum > 0 ORDER BY attnum"))
+        .as("types that a dump includes")
+        .containsExactly("retained_1_grade guest", "retained_1_pair guest");
+    executeSql(
+        "DROP TABLE results; DROP TYPE retained_1_pair; DROP DOMAIN retained_1_mark; DROP TYPE retained_1_grade");
   }
 
   /** The forms share a session, since each session's cleanup takes seconds. */
