@@ -27,6 +27,7 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.protocol.Timeouts;
@@ -60,6 +61,21 @@ class SafetyRuleTest {
     cluster.runFor(Duration.ofSeconds(10));
 
     bank.checkFinalState(HOME_LEADER);
+  }
+
+  @Test
+  void readThatLostItsLockIsValidatedAfterTheRetentionTime() {
+    KvTransaction transaction =
+        cluster.getClient(HOME_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    cluster.await(
+        transaction.read(
+            List.of(new ReadRequest.Get(encodeAccountKey(HOME_ACCOUNT))), false, ReadMode.DEFAULT));
+    cluster.await(splitHomePair());
+    cluster.await(bank.runTransfer(HOME_LEADER, HOME_ACCOUNT + 4, HOME_ACCOUNT + 5));
+    cluster.runFor(Duration.ofNanos(2 * Timeouts.RETENTION_NANOS));
+    transaction.put(encodeLedgerKey(HOME_ACCOUNT, 1), Bytes.of(1));
+
+    assertThat(cluster.await(transaction.commit())).isPositive();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions and snapshots that are running at this gateway. */
@@ -28,7 +29,10 @@ final class ActivityRegistry {
 
   private record OpenSnapshot(Snapshot snapshot, long openedNanos) {}
 
+  private record OpenReadSet(ReadSet reads, long openedNanos) {}
+
   private final NodeServices node;
+  private final Map<TransactionId, OpenReadSet> readSets = new LinkedHashMap<>();
   private final Map<TransactionId, RunningTransaction> runningTransactions = new LinkedHashMap<>();
   private final Queue<OpenSnapshot> snapshots = new ConcurrentLinkedQueue<>();
 
@@ -55,6 +59,17 @@ final class ActivityRegistry {
 
   void endTransaction(TransactionId id) {
     runningTransactions.remove(id);
+    readSets.remove(id);
+  }
+
+  /**
+   * Pins the versions by which a leader validates {@code reads} of {@code id} that lose their
+   * locks.
+   */
+  void addReadSet(TransactionId id, ReadSet reads) {
+    if (!readSets.containsKey(id) && isRunning(id)) {
+      readSets.put(id, new OpenReadSet(reads, node.getMonotonicNanos()));
+    }
   }
 
   void recordLockWait(Request.ReportLockWait report) {
@@ -138,7 +153,7 @@ final class ActivityRegistry {
     return unavailableUntilNanos.containsKey(route.getGroupId()) && !node.reachesMajority(route);
   }
 
-  /** Drops closed snapshots, and tells every node about the oldest long-running one. */
+  /** Drops closed snapshots, and tells every node about the oldest long-running one or read set. */
   void runTick() {
     long nowNanos = node.getMonotonicNanos();
     for (SampleRecorder sample; (sample = finishedSamples.poll()) != null; ) {
@@ -157,9 +172,14 @@ final class ActivityRegistry {
       return;
     }
     lastPinNanos = nowNanos;
-    snapshots.stream()
-        .filter(open -> nowNanos - open.openedNanos() >= Timeouts.PIN_INTERVAL_NANOS)
-        .mapToLong(open -> open.snapshot().getTimestamp())
+    LongStream.concat(
+            snapshots.stream()
+                .filter(open -> nowNanos - open.openedNanos() >= Timeouts.PIN_INTERVAL_NANOS)
+                .mapToLong(open -> open.snapshot().getTimestamp()),
+            readSets.values().stream()
+                .filter(open -> nowNanos - open.openedNanos() >= Timeouts.PIN_INTERVAL_NANOS)
+                .flatMap(open -> open.reads().listReads().stream())
+                .mapToLong(read -> read.stamp().timestamp()))
         .filter(timestamp -> timestamp > 0)
         .min()
         .ifPresent(oldest -> node.notifyAllNodes(new Request.PinVersions(oldest)));

@@ -293,6 +293,7 @@ final class ReadSet {
   }
 
   void recordLockedRead(Request.LockedRead request, FieldLock lock, Response.LockedRows rows) {
+    gateway.registry().addReadSet(request.contender().id(), this);
     if (rows.contended() && !request.mode().isChained()) {
       contendedGroup = request.group();
     }
