@@ -54,14 +54,7 @@ public final class Rows {
 
   /** Returns the next batch of {@code rows}, or null if there is none. */
   public static @Nullable RowBatch takeBatch(Iterator<@Nullable Object[]> rows) {
-    if (!rows.hasNext()) {
-      return null;
-    }
-    RowBatch batch = new RowBatch();
-    while (rows.hasNext() && !batch.isFull()) {
-      batch.add(rows.next());
-    }
-    return batch;
+    return fillBatch(() -> rows.hasNext() ? rows.next() : null);
   }
 
   /** Returns a batch of the rows of {@code source}, which ends with null; null if there is none. */

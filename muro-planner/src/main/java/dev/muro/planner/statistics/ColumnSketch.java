@@ -27,16 +27,18 @@ final class ColumnSketch {
   private static final int FREQUENT_MAP_SIZE = 256;
   private static final int MAX_HEAVY_KEY_COUNT = 32;
   private static final double MIN_HEAVY_FRACTION = 0.005;
-  private static final int BUCKET_COUNT = 64;
+  private static final int MIN_BUCKET_COUNT = 8;
+  private static final int MAX_BUCKET_COUNT = 64;
 
   private final List<HllUnion> levels = new ArrayList<>();
 
   /** The values of every second block of consecutive rows. */
-  private final HllUnion alternateBlocks = new HllUnion(PRECISE_LOG_SIZE);
+  private final HllUnion alternateBlocks;
 
-  private final FrequentLongsSketch frequentValues = new FrequentLongsSketch(FREQUENT_MAP_SIZE);
+  private final FrequentLongsSketch frequentValues;
 
-  private final QuantileSketch positions = new QuantileSketch();
+  private final QuantileSketch positions;
+  private final int bucketCount;
 
   private long nullCount;
   private long negativeInfinityCount;
@@ -54,9 +56,15 @@ final class ColumnSketch {
       long positiveInfinityCount,
       long byteCount) {}
 
-  ColumnSketch() {
+  /** Creates sketches whose sizes are halved {@code sizeShift} times, which is at most 4. */
+  ColumnSketch(int sizeShift) {
+    int preciseLogSize = PRECISE_LOG_SIZE - sizeShift;
+    alternateBlocks = new HllUnion(preciseLogSize);
+    frequentValues = new FrequentLongsSketch(FREQUENT_MAP_SIZE >> sizeShift);
+    positions = new QuantileSketch(sizeShift);
+    bucketCount = Math.max(MIN_BUCKET_COUNT, MAX_BUCKET_COUNT >> sizeShift);
     for (int level = 0; level < LEVEL_COUNT; level++) {
-      levels.add(new HllUnion(level == 0 ? PRECISE_LOG_SIZE : COARSE_LOG_SIZE));
+      levels.add(new HllUnion(level == 0 ? preciseLogSize : COARSE_LOG_SIZE));
     }
   }
 
@@ -146,7 +154,7 @@ final class ColumnSketch {
         nullCount / readCount,
         byteCount / readCount,
         counts,
-        positions.computeBounds(BUCKET_COUNT),
+        positions.computeBounds(bucketCount),
         heavyKeys,
         negativeInfinityCount / readCount,
         positiveInfinityCount / readCount);

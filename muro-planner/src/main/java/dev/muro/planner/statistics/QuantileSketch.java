@@ -9,19 +9,27 @@ import java.util.List;
  * use unseeded randomness, which would make a simulation irreproducible.
  */
 final class QuantileSketch {
-  /** A centroid has at most the total weight divided by this, which bounds the rank error. */
-  private static final int WEIGHT_DIVISOR = 256;
+  private static final int MAX_WEIGHT_DIVISOR = 256;
 
-  private static final int MAX_CENTROID_COUNT = 16 * WEIGHT_DIVISOR;
+  /** The sketch is compressed at this many times {@link #weightDivisor} centroids. */
+  private static final int BUFFER_FACTOR = 16;
 
   record Centroid(double mean, long weight) {}
 
   /** The form in which a sketch crosses the network. */
   record Encoded(List<Centroid> centroids, double minimum, double maximum) {}
 
+  /** A centroid has at most the total weight divided by this, which bounds the rank error. */
+  private final int weightDivisor;
+
   private List<Centroid> centroids = new ArrayList<>();
   private double minimum = Double.POSITIVE_INFINITY;
   private double maximum = Double.NEGATIVE_INFINITY;
+
+  /** Creates a sketch whose size is halved {@code sizeShift} times. */
+  QuantileSketch(int sizeShift) {
+    weightDivisor = MAX_WEIGHT_DIVISOR >> sizeShift;
+  }
 
   void addValue(double value) {
     merge(new Encoded(List.of(new Centroid(value, 1)), value, value));
@@ -31,7 +39,7 @@ final class QuantileSketch {
     centroids.addAll(other.centroids());
     minimum = Math.min(minimum, other.minimum());
     maximum = Math.max(maximum, other.maximum());
-    if (centroids.size() > MAX_CENTROID_COUNT) {
+    if (centroids.size() > BUFFER_FACTOR * weightDivisor) {
       compressCentroids();
     }
   }
@@ -66,7 +74,7 @@ final class QuantileSketch {
     List<Centroid> joined = new ArrayList<>();
     for (Centroid next : centroids) {
       long weight = joined.isEmpty() ? Long.MAX_VALUE : joined.getLast().weight() + next.weight();
-      if (weight <= totalWeight / WEIGHT_DIVISOR) {
+      if (weight <= totalWeight / weightDivisor) {
         double mean = joined.removeLast().mean();
         double share = (double) next.weight() / weight;
         joined.add(new Centroid(mean + (next.mean() * share - mean * share), weight));

@@ -14,17 +14,20 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.Layout;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +44,9 @@ final class StatisticsCollector {
 
   private static final int MAX_BLOCK_COUNT = 64;
   private static final int MIN_QUANTILES_PER_BLOCK = 4;
+
+  /** Bounds the unmerged responses, in which a precise column takes up to 21 kB of heap. */
+  private static final int MAX_PENDING_COLUMN_COUNT = 8 * TableSketch.MAX_PRECISE_COLUMN_COUNT;
 
   /** A larger table is read only in blocks, so a collection reads at most about 100 MiB. */
   private static final long MAX_FULLY_READ_BYTES = 32 << 20;
@@ -68,6 +74,7 @@ final class StatisticsCollector {
   private final BiFunction<NodeId, StatisticsMessage.Sketch, CompletableFuture<StatisticsMessage>>
       sketcher;
   private final Map<String, Long> collectedAtNanosByName = new ConcurrentHashMap<>();
+  private final CollectionGate gate = new CollectionGate();
 
   StatisticsCollector(
       Supplier<Layout> layouts,
@@ -106,13 +113,35 @@ final class StatisticsCollector {
         new StatisticsMessage.Sizes(cache.createVersion(clock.getWallNanos()), sizesByName));
     collectedAtNanosByName.keySet().retainAll(sizesByName.keySet());
     for (TableDescriptor table : outdated) {
-      // Taken first, so that of two concurrent collections the later one prevails.
-      long version = cache.createVersion(clock.getWallNanos());
-      TableStatistics statistics = collectTable(catalog, table, cache.getStoredBytes(table));
-
-      cache.putTable(table.name(), PublishedTable.of(version, table, statistics));
-      collectedAtNanosByName.put(table.name(), clock.getMonotonicNanos());
+      long requestVersion = cache.createVersion(clock.getWallNanos());
+      int columnCount = table.columns().size();
+      CompletableFuture<Boolean> admission = gate.requestAdmission(columnCount);
+      try {
+        Futures.await(admission.copy());
+        if (!isCollectedAfter(table, requestVersion)) {
+          publishTable(catalog, table);
+        }
+      } finally {
+        var _ = admission.thenRun(() -> gate.releaseAdmission(columnCount));
+      }
     }
+  }
+
+  /** A collection that began during the wait for admission serves that request too. */
+  private boolean isCollectedAfter(TableDescriptor table, long version) {
+    PublishedTable published = cache.findPublished(table);
+    return published != null
+        && published.version() > version
+        && published.tableId() == table.id()
+        && published.matchesColumns(table);
+  }
+
+  private void publishTable(Catalog catalog, TableDescriptor table) {
+    // Taken first, so that of two concurrent collections the later one prevails.
+    long version = cache.createVersion(clock.getWallNanos());
+    TableStatistics statistics = collectTable(catalog, table, cache.getStoredBytes(table));
+    cache.putTable(table.name(), PublishedTable.of(version, table, statistics));
+    collectedAtNanosByName.put(table.name(), clock.getMonotonicNanos());
   }
 
   /** A table that is being loaded waits for a stable size, which steady growth soon gives too. */
@@ -150,9 +179,26 @@ final class StatisticsCollector {
     Map<NodeId, List<StatisticsMessage.Block>> blocksByLeader =
         assignBlocks(table, readsAllRows ? List.of() : quantiles);
     int blockCount = blocksByLeader.values().stream().mapToInt(List::size).sum();
-    List<CompletableFuture<StatisticsMessage>> responses = new ArrayList<>();
+    int maxPendingCount =
+        MAX_PENDING_COLUMN_COUNT
+            / Math.clamp(table.columns().size(), 1, TableSketch.MAX_PRECISE_COLUMN_COUNT);
+    Queue<CompletableFuture<StatisticsMessage>> responses = new ArrayDeque<>();
+    TableSketch merged = new TableSketch(table.columns().size(), SAMPLE_ROW_COUNT, 0);
+    List<Span> readSpans = new ArrayList<>();
+    IntConsumer mergeResponses =
+        remainingCount -> {
+          while (responses.size() > remainingCount) {
+            StatisticsMessage.Sketched sketched =
+                (StatisticsMessage.Sketched) Futures.await(responses.remove());
+            merged.merge(sketched.sketch());
+            sketched
+                .readSuffixes()
+                .forEach(suffixes -> readSpans.addAll(BlockSketcher.listSpans(table, suffixes)));
+          }
+        };
     blocksByLeader.forEach(
         (leader, blocks) -> {
+          mergeResponses.accept(maxPendingCount - 1);
           // Twice its expected share, so that it has all its rows of the merged sample.
           int sampleSize =
               readsAllRows
@@ -169,15 +215,7 @@ final class StatisticsCollector {
                       readsAllRows ? Long.MAX_VALUE : BLOCK_BYTES,
                       sampleSize)));
         });
-    TableSketch merged = new TableSketch(table.columns().size(), SAMPLE_ROW_COUNT, 0);
-    List<Span> readSpans = new ArrayList<>();
-    for (CompletableFuture<StatisticsMessage> response : responses) {
-      StatisticsMessage.Sketched sketched = (StatisticsMessage.Sketched) Futures.await(response);
-      merged.merge(sketched.sketch());
-      sketched
-          .readSuffixes()
-          .forEach(suffixes -> readSpans.addAll(BlockSketcher.listSpans(table, suffixes)));
-    }
+    mergeResponses.accept(0);
     double scale =
         readsAllRows
             ? 1

@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Mergeable sketches and a random sample of a table's rows. */
 public final class TableSketch {
+  /**
+   * Each of this many columns takes up to 130 kB of heap. More columns get coarser sketches, so
+   * that their sum stays about the same.
+   */
+  static final int MAX_PRECISE_COLUMN_COUNT = 100;
+
+  private static final int MAX_SIZE_SHIFT = 4;
+
   /** Longer values of the sample are cut, since every node keeps every table's sample. */
   private static final int MAX_SAMPLED_LENGTH = 96;
 
@@ -52,8 +60,12 @@ public final class TableSketch {
   public TableSketch(int columnCount, int sampleSize, long seed) {
     this.sampleSize = sampleSize;
     this.random = new SplittableRandom(seed);
+    int sizeShift = 0;
+    while (sizeShift < MAX_SIZE_SHIFT && columnCount > MAX_PRECISE_COLUMN_COUNT << sizeShift) {
+      sizeShift++;
+    }
     for (int column = 0; column < columnCount; column++) {
-      columns.add(new ColumnSketch());
+      columns.add(new ColumnSketch(sizeShift));
     }
   }
 
