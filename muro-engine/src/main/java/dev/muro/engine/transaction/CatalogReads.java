@@ -34,6 +34,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,10 @@ final class CatalogReads {
   private final Set<String> writtenTableNames = new LinkedHashSet<>(0);
 
   /** A schema change of {@code base} that has failed, had no effect or may be undone. */
-  private record IneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {}
+  private record IneffectiveChange(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
+      BoundStatement.@Nullable SchemaChange change,
+      StoredCatalog base) {}
 
   /** Validated by their outcomes, since the binder leaves it to them to look up their names. */
   private final List<IneffectiveChange> ineffectiveChanges = new ArrayList<>(0);
@@ -139,33 +143,48 @@ final class CatalogReads {
     }
   }
 
-  /** Adds {@code change}, which has failed, had no effect or may be undone. */
-  void addIneffectiveChange(BoundStatement.SchemaChange change, Catalog base) {
-    if (change instanceof BoundStatement.ObjectChange) {
-      addRoles(base);
+  /**
+   * Adds the change of {@code binder}, which has failed, had no effect or may be undone.
+   *
+   * @param change its result for the transaction's catalog, or null if it has failed
+   */
+  void addIneffectiveChange(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
+      BoundStatement.@Nullable SchemaChange change,
+      StoredCatalog base) {
+    if (change == null || change instanceof BoundStatement.ObjectChange) {
+      // A binder looks up roles without a dependency.
+      readSet.addReads(base.catalog(), List.of(Dependency.of(BaseTable.ROLES)));
     }
     // The grants that keep a role from being dropped can be on any object.
     if (ineffectiveChanges.size() < MAX_QUERY_COUNT
-        && !change.getCommandTag().equals("DROP ROLE")) {
-      ineffectiveChanges.add(new IneffectiveChange(change, base));
+        && (change == null || !change.getCommandTag().equals("DROP ROLE"))) {
+      ineffectiveChanges.add(new IneffectiveChange(binder, change, base));
     } else {
-      readSet.addWholeCatalog(base);
+      readSet.addWholeCatalog(base.catalog());
     }
   }
 
-  /** Adds the roles of {@code base}, which a binder looks up without a dependency. */
-  void addRoles(Catalog base) {
-    readSet.addReads(base, List.of(Dependency.of(BaseTable.ROLES)));
+  /** The bound change has the transaction's own objects, and a new binding repeats its lookups. */
+  private boolean hasSameOutcomeIn(IneffectiveChange entry, StoredCatalog newest) {
+    BoundStatement.SchemaChange bound = entry.change();
+    return entry.base().catalog().version() == newest.catalog().version()
+        || ((bound == null || haveSameOutcome(_ -> bound, entry.base(), newest))
+            && haveSameOutcome(entry.binder(), entry.base(), newest));
   }
 
-  private boolean hasSameOutcomeIn(IneffectiveChange entry, Catalog newest) {
-    return entry.base().version() == newest.version()
-        || describeOutcome(entry.change(), entry.base())
-            .equals(describeOutcome(entry.change(), newest));
+  private boolean haveSameOutcome(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
+      StoredCatalog base,
+      StoredCatalog newest) {
+    return describeOutcome(binder, base).equals(describeOutcome(binder, newest));
   }
 
-  private String describeOutcome(BoundStatement.SchemaChange change, Catalog committed) {
+  private String describeOutcome(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder, StoredCatalog stored) {
+    Catalog committed = stored.catalog();
     try {
+      BoundStatement.SchemaChange change = binder.apply(stored);
       Catalog result = services.schemaChanger().predictCatalog(change, committed);
       // The binder has checked the views of the changed tables.
       List<String> tableNames =
@@ -175,9 +194,10 @@ final class CatalogReads {
       return TemporaryChanges.haveSameContent(committed, result)
           ? "no effect"
           : Views.listDefinitions(committed).stream()
-              .filter(view -> !Collections.disjoint(view.dependencies(), tableNames))
-              .toList()
-              .toString();
+                  .filter(view -> !Collections.disjoint(view.dependencies(), tableNames))
+                  .toList()
+              // The rows of each table with the domain decide whether its change succeeds.
+              + (change instanceof BoundStatement.AlterDomain ? tableNames.toString() : "");
     } catch (RuntimeException e) {
       // It was bound to another catalog, whose columns and tables this one may lack.
       return e.toString();
@@ -340,7 +360,7 @@ final class CatalogReads {
     return readSet.isUnchangedIn(newest.catalog())
         && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(newest))
         && (ineffectiveChanges.isEmpty() || areNamesUnchanged(catalog, newest.catalog()))
-        && ineffectiveChanges.stream().allMatch(entry -> hasSameOutcomeIn(entry, newest.catalog()));
+        && ineffectiveChanges.stream().allMatch(entry -> hasSameOutcomeIn(entry, newest));
   }
 
   void releaseMemory() {

@@ -70,7 +70,9 @@ record NestedAccess(
                 .catalog
                 .getChanges()
                 .recordOutcome(
-                    change, () -> runChange(changes, () -> changes.applyChange(change, context)));
+                    binder,
+                    change,
+                    () -> runChange(changes, () -> changes.applyChange(change, context)));
     if (change instanceof BoundStatement.Truncate truncate) {
       triggers.truncateTables(this, truncate, changes, application);
     } else {

@@ -79,16 +79,19 @@ final class TransactionChanges {
     try {
       return binder.apply(changes.getSchema());
     } catch (MuroException e) {
-      reads.addRoles(changes.getBase().catalog());
+      reads.addIneffectiveChange(binder, null, changes.getBase());
       throw e;
     }
   }
 
   /**
-   * Runs {@code application} of {@code change}, and collects its outcome if it has no effect, or a
-   * permanent one that may be undone.
+   * Runs {@code application} of {@code change}, a result of {@code binder}, and collects its
+   * outcome if it has no effect, or a permanent one that may be undone.
    */
-  void recordOutcome(BoundStatement.SchemaChange change, Runnable application) {
+  void recordOutcome(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
+      BoundStatement.SchemaChange change,
+      Runnable application) {
     SchemaTransaction changes = Objects.requireNonNull(catalog.findChanges());
     Catalog before = changes.getSchema().catalog();
     boolean hasLastingEffect = false;
@@ -99,7 +102,7 @@ final class TransactionChanges {
           effect == null ? !changes.getTransaction().hasSavepoint() : !effect.isEmpty();
     } finally {
       if (!hasLastingEffect) {
-        reads.addIneffectiveChange(change, changes.getBase().catalog());
+        reads.addIneffectiveChange(binder, change, changes.getBase());
       }
     }
   }
