@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.server.differential.SqlClient;
+import dev.muro.testing.ExpectedFailure;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -369,6 +370,26 @@ class UnlockedChangeTest extends ClusterTestBase {
     }
     assertThat(runRequest("SELECT name || id FROM report")).contains("a1");
     assertThat(executeSql("TABLE loans")).containsExactly("7");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "temporary-commit-aborts-migration", message = "error 40001")
+  void secondMigrationDoesNotPassOneThatHasYielded() throws Exception {
+    try (SqlClient first = cluster.connectClient(2);
+        SqlClient second = cluster.connectClient(0)) {
+      second.runRequest("BEGIN; INSERT INTO uses VALUES (1)");
+      runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM accounts FOR UPDATE");
+      first.runRequest("BEGIN; CREATE TABLE loans (id int)");
+      CompletableFuture<String> firstResponse =
+          CompletableFuture.supplyAsync(
+              () -> first.runRequest("SELECT FROM accounts FOR UPDATE; COMMIT"));
+      CompletableFuture<String> secondResponse =
+          CompletableFuture.supplyAsync(() -> second.runRequest("TRUNCATE cards; COMMIT"));
+      awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(DISTINCT pid) = 2");
+
+      assertThat(client.runRequest("COMMIT") + firstResponse.join() + secondResponse.join())
+          .doesNotContain("error ");
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -200,16 +201,32 @@ class RevocationTest {
 
   @Test
   void revocationRejectsNoScanOfAnEarlierVersion() {
+    assertScanOutlastsRevocation();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "revocation-fence-disturbs-others", message = "or later is required")
+  void revocationRejectsNoScanOfASlice() {
+    cluster.runStatement(
+        0, "CALL muro.place_rows('accounts', '0', '9', 'r03-2', 'r02-2,r03-2,r04-2')");
+    cluster.getSimulation().runFor(Duration.ofSeconds(6));
+
+    assertScanOutlastsRevocation();
+  }
+
+  private void assertScanOutlastsRevocation() {
     SqlNode node = cluster.getFirstNode();
     Catalog earlier = node.getCatalog();
     Span rows = StorageKeys.createSpan(earlier.getTable("accounts").id(), StorageKeys.ALL_SUFFIXES);
     cluster.runStatement(0, "REVOKE tellers FROM clerk");
 
     KvTransaction reader = node.getData().client().begin(earlier.version(), null);
-    List<ReadResult> results =
-        cluster.await(reader.read(List.of(new ReadRequest.Scan(rows, false, 10, 1024))));
+    List<ReadRequest> scans =
+        reader.partitionScan(rows).stream()
+            .<ReadRequest>map(span -> new ReadRequest.Scan(span, false, 10, 1024))
+            .toList();
 
-    assertThat(results.getFirst().rows()).hasSize(1);
+    assertThat(cluster.await(reader.read(scans))).flatMap(ReadResult::rows).hasSize(1);
   }
 
   private void partitionSites() {
