@@ -7,5 +7,5 @@
   Comparing the keys used so far is sound only when no plan is running.
 - **Fix:** The keys used so far are compared with the fenced ones, and the gateway rejects those from then on (`LocalFence`). That ends with the statement, or with the transaction if a query may still be open.
   The check for 55006 now compares the catalogs before and after the routine's own change.
-- **Limit:** A change of an existing routine or type fences all tables, and still gives 40001.
+- **Limit:** A change of an existing permanent routine or type fences all tables, and still gives 40001.
 - **Test:** `UnlockedChangeTest.routineChangesTheSchemaAfterAnUnrelatedChange` and `runningPlanUsesNoKeyOfAChangedTable`.

@@ -318,10 +318,10 @@ class UnlockedChangeTest extends ClusterTestBase {
             + " END LOOP; END $$; INSERT INTO cards VALUES (1)"
       })
   void routineChangesTheSchemaAfterAnUnrelatedChange(String change) throws SQLException {
-    executeSql(CREATE_LOANS_FUNCTION);
+    executeSql(CREATE_LOANS_FUNCTION, "CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1");
     runRequest("BEGIN;" + CREATE_REPORT + "DO $$ BEGIN PERFORM FROM report; END $$");
 
-    executeSql("ALTER TABLE cards ADD holder text");
+    executeSql("ALTER TABLE cards ADD holder text", "DROP FUNCTION pg_temp.get_one");
 
     runRequest(change + "; COMMIT");
     assertThat(executeSql("TABLE loans")).isEmpty();

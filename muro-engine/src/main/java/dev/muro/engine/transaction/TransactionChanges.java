@@ -12,6 +12,7 @@ import dev.muro.schema.FencedSpans;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.TemporaryChanges;
+import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
@@ -250,9 +251,8 @@ final class TransactionChanges {
       return true;
     }
     List<Span> fencedSpans = FencedSpans.listForSession(base, newer, temporarySchema.get());
-    // A running routine finds the routines that it calls in the newer catalog.
     if (!reads.areNamesUnchanged(base, newer)
-        || (!fencedSpans.isEmpty() && SchemaObjects.affectsAllTables(base, newer))
+        || (!fencedSpans.isEmpty() && changesPermanentRoutine(base, newer))
         || changes.getTransaction().mayUseKeysIn(fencedSpans)) {
       return false;
     }
@@ -260,6 +260,12 @@ final class TransactionChanges {
     skippedSpans = SpanSets.union(skippedSpans, SpanSets.normalize(fencedSpans));
     changes.getTransaction().setLocalFence(skippedSpans);
     return true;
+  }
+
+  /** A running routine finds the routines and types that it uses in the {@code newer} catalog. */
+  private static boolean changesPermanentRoutine(Catalog base, Catalog newer) {
+    return SchemaObjects.affectsAllTables(base, newer)
+        && TemporaryObjects.listAffectedTables(base, newer).containsAll(base.tables().values());
   }
 
   /** Returns whether no fence up to {@code newer} would reject what the transaction has begun. */
