@@ -200,6 +200,25 @@ class MemoryLimitTest {
   }
 
   @Test
+  void fewCursorsOfManySessionsAreLimitedTogether() throws Exception {
+    String query =
+        IntStream.range(0, 30)
+            .mapToObj(column -> "n + " + column)
+            .collect(Collectors.joining(", ", "SELECT ", " FROM generate_series(1000, 9999) n"));
+    String result = "";
+    for (int index = 0; index < 1200 && !result.startsWith("SQLSTATE"); index++) {
+      if (index % 4 == 0) {
+        connect().setAutoCommit(false);
+      }
+      result =
+          execute(
+              connections.getLast(), "DECLARE c%d CURSOR FOR %s; FETCH c%1$d".formatted(index, query));
+    }
+
+    assertThat(result).isEqualTo(OUT_OF_MEMORY);
+  }
+
+  @Test
   void heldCursorsRetainNoParameters() throws Exception {
     Connection connection = connect();
     String value = "x".repeat(4_000_000);

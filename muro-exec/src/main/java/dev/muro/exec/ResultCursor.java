@@ -17,7 +17,7 @@ public final class ResultCursor implements AutoCloseable {
 
   /** Creates a cursor over {@code rows} that runs {@code release} once when it is closed. */
   public ResultCursor(Operator rows, long affectedRowCount, Runnable release) {
-    this(new RowIterator(rows), affectedRowCount, release);
+    this(new RowIterator(new GuardedBatches(rows)), affectedRowCount, release);
   }
 
   private ResultCursor(RowIterator rows, long affectedRowCount, Runnable release) {
