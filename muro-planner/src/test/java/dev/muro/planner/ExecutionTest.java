@@ -40,7 +40,7 @@ class ExecutionTest {
   private static final String RANDOM_RESULT =
       LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),");
 
-  private TestCluster cluster = BankFixture.createCluster(TRANSACTION_COUNT, 48 << 20);
+  private final TestCluster cluster = BankFixture.createCluster(TRANSACTION_COUNT, 48 << 20);
 
   private final List<ResultCursor> cursors = new ArrayList<>();
 
@@ -266,12 +266,9 @@ class ExecutionTest {
 
   @Test
   void suspendedQueriesReleaseTheMemoryOfOtherNodesAndResume() {
-    // The resumption may need the digests of nearly all rows, which take 64 MB.
-    cluster.close();
-    cluster = BankFixture.createCluster(TRANSACTION_COUNT, 144 << 20);
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     String wideJoin =
-        LARGE_RESULT.replaceAll("(\\w\\.counterparty_id)", "lpad($1::text, 1500, '0')");
+        LARGE_RESULT.replaceAll("(\\w\\.counterparty_id)", "lpad($1::text, 500, '0')");
     MemoryPool pool;
     do {
       cursors.add(cluster.open(cluster.plan(wideJoin), () -> {}));

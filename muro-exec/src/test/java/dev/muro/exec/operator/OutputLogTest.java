@@ -40,6 +40,18 @@ class OutputLogTest {
     assertThat(resumeRows(rows.subList(0, 10_000), rows, isOrdered)).containsExactly(10_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, Long.MAX_VALUE})
+  void skipsMoreRowsThanMemoryHasDigestsFor(long distinctCount) {
+    List<Long> rows = LongStream.range(0, 200_003).map(row -> row % distinctCount).boxed().toList();
+    List<Long> recorded = rows.subList(3, rows.size()).reversed();
+
+    assertThat(resumeRows(recorded, rows, false))
+        .containsExactlyInAnyOrderElementsOf(rows.subList(0, 3));
+    assertThatThrownBy(() -> resumeRows(recorded, rows.subList(4, rows.size()), false))
+        .isSameAs(failure);
+  }
+
   @Test
   void failsIfARecordedRowIsMissing() {
     assertThatThrownBy(() -> resumeRows(List.of(1L, 1L), List.of(1L, 2L), false)).isSameAs(failure);
@@ -51,7 +63,7 @@ class OutputLogTest {
   }
 
   private List<Object> resumeRows(List<Long> recorded, List<Long> repeated, boolean isOrdered) {
-    MemoryPool pool = new MemoryPool(new MemoryLedger(64 << 20), directory);
+    MemoryPool pool = new MemoryPool(new MemoryLedger(32 << 20), directory);
     try (OutputLog log = new OutputLog(pool, Set.of());
         MemoryAccount memory = new MemoryAccount(pool)) {
       createBatches(recorded).forEachRemaining(log::recordRows);

@@ -38,7 +38,8 @@ public final class SpillPartitions {
     }
   }
 
-  public void addRow(ColumnBatch batch, int row, long keyHash) {
+  /** Returns the index of the partition. */
+  public int addRow(ColumnBatch batch, int row, long keyHash) {
     int partition = (int) (keyHash >>> shift) & (COUNT - 1);
     ColumnBatch page = pages[partition];
     if (page == null) {
@@ -52,6 +53,7 @@ public final class SpillPartitions {
       page.clear();
       pages[partition] = isOversized ? null : page;
     }
+    return partition;
   }
 
   public void finishWriting() {
