@@ -212,7 +212,8 @@ class MemoryLimitTest {
       }
       result =
           execute(
-              connections.getLast(), "DECLARE c%d CURSOR FOR %s; FETCH c%1$d".formatted(index, query));
+              connections.getLast(),
+              "DECLARE c%d CURSOR FOR %s; FETCH c%1$d".formatted(index, query));
     }
 
     assertThat(result).isEqualTo(OUT_OF_MEMORY);

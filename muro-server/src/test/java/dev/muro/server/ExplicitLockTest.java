@@ -152,7 +152,9 @@ class ExplicitLockTest extends ClusterTestBase {
       strings = {
         "BEGIN READ ONLY; LOCK jobs IN SHARE MODE",
         "BEGIN; LOCK jobs IN SHARE MODE",
-        "BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE"
+        "BEGIN; SELECT FROM jobs WHERE id = 1 FOR UPDATE",
+        "BEGIN; UPDATE jobs SET run_count = 1 WHERE id = 1",
+        "BEGIN; DO $$ BEGIN UPDATE jobs SET run_count = 1 WHERE id = 1; END $$"
       })
   void schemaChangeWaitsForAnExplicitLock(String lock) throws SQLException {
     executeOther(lock);
@@ -167,6 +169,18 @@ class ExplicitLockTest extends ClusterTestBase {
       assertSqlState("55P03", change);
     }
     assertThat(executeOther("SELECT count(*) FROM jobs")).containsExactly("200");
+    executeOther("COMMIT");
+  }
+
+  @Test
+  void schemaChangeWithALockTimeoutWaitsForNeitherItselfNorOtherTables() throws SQLException {
+    executeOther("CREATE TABLE logins (id int)", "BEGIN", "INSERT INTO logins VALUES (1)");
+    executeSql(
+        "SET lock_timeout = '5s'",
+        "BEGIN",
+        "UPDATE jobs SET run_count = 1 WHERE id = 1",
+        "ALTER TABLE jobs ADD note text",
+        "COMMIT");
     executeOther("COMMIT");
   }
 

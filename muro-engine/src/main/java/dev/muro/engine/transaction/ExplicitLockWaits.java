@@ -2,13 +2,16 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Schemas;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.engine.EngineServices;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -24,7 +27,10 @@ final class ExplicitLockWaits {
 
   private ExplicitLockWaits() {}
 
-  /** As {@link #awaitHolders}, before a change that is bound to {@code catalog} has any effect. */
+  /**
+   * As {@link #awaitHolders}, before a change that is bound to {@code catalog} has any effect. With
+   * a lock timeout, by which the client asks to give way, it waits for all other writers too.
+   */
   static void awaitHoldersBefore(
       EngineServices services,
       KvTransaction transaction,
@@ -38,6 +44,11 @@ final class ExplicitLockWaits {
       return;
     }
     awaitHolders(transaction, catalog, predicted);
+    Duration lockTimeout = CancellationScope.getLockTimeout();
+    List<Span> spans = listReplacedSpans(catalog, predicted);
+    if (lockTimeout.isPositive() && !spans.isEmpty()) {
+      services.rewrites().getOpenWriters().awaitWriters(spans, transaction, lockTimeout);
+    }
   }
 
   /**
@@ -46,15 +57,20 @@ final class ExplicitLockWaits {
    */
   static void awaitHolders(KvTransaction transaction, Catalog before, Catalog after) {
     List<ReadRequest> scans =
-        before.tables().values().stream()
-            .filter(table -> !table.equals(after.tables().get(table.id())))
-            .filter(table -> !Schemas.isTemporary(before, table.name()))
-            .flatMap(table -> table.listSpans().stream())
+        listReplacedSpans(before, after).stream()
             .<ReadRequest>map(span -> new ReadRequest.Scan(span, false, 1, 1))
             .toList();
     if (!scans.isEmpty()) {
       Futures.await(transaction.lockSpans(scans, true, ReadMode.EXCLUSION));
     }
+  }
+
+  private static List<Span> listReplacedSpans(Catalog before, Catalog after) {
+    return before.tables().values().stream()
+        .filter(table -> !table.equals(after.tables().get(table.id())))
+        .filter(table -> !Schemas.isTemporary(before, table.name()))
+        .flatMap(table -> table.listSpans().stream())
+        .toList();
   }
 
   /** Returns whether the session {@code processId} waits for itself, or for a job, which may. */

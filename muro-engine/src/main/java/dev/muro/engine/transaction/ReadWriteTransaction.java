@@ -354,7 +354,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     }
     transaction.setReadPolicy(policy);
     transaction.setLeasedReads(false);
-    catalog.recordAccess(statement, policy == ReadPolicy.LOCK);
+    catalog.recordAccess(statement, transaction, policy == ReadPolicy.LOCK);
 
     return transaction;
   }

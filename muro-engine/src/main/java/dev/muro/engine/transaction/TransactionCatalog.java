@@ -432,12 +432,12 @@ final class TransactionCatalog {
                     used, store.readCatalogAt(current.snapshot()).catalog())));
   }
 
-  /**
-   * Tells rewrites that {@code statement} uses the key-value transaction, with locks if {@code
-   * isLocking}.
-   */
-  void recordAccess(CompiledStatement statement, boolean isLocking) {
+  /** Tells schema changes that {@code statement} uses {@code transaction}. */
+  void recordAccess(CompiledStatement statement, KvTransaction transaction, boolean isLocking) {
     if (registration != null) {
+      if (!(statement.getAction() instanceof BoundStatement.SchemaChange)) {
+        registration.recordStatement(statement.getDependencies(), transaction);
+      }
       registration.recordRelations(
           state instanceof Changed(SchemaTransaction changes)
               ? changes.omitNewTables(statement.getRelationNames())

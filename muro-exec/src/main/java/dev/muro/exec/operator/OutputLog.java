@@ -109,8 +109,9 @@ public final class OutputLog implements AutoCloseable {
   }
 
   /**
-   * Reads {@code input} until {@code matcher} has accepted {@code count} rows, and adds the others to
-   * {@code otherRows}. Returns false if it ends before, or if {@code isPrefix} and one comes between.
+   * Reads {@code input} until {@code matcher} has accepted {@code count} rows, and adds the others
+   * to {@code otherRows}. Returns false if it ends before, or if {@code isPrefix} and one comes
+   * between.
    */
   private boolean matchRows(
       Operator input, long count, Predicate<Digest> matcher, boolean isPrefix, RowSpool otherRows) {
@@ -145,7 +146,8 @@ public final class OutputLog implements AutoCloseable {
     long heapBytes = level == SpillPartitions.MAX_LEVEL ? 0 : count * HEAP_BYTES_PER_COUNTED_DIGEST;
     if (heapBytes <= RowBatch.TARGET_BYTES) {
       memory.allocate(heapBytes);
-    } else if (heapBytes > memory.getPool().getTaskShareBytes() / 2 || !memory.tryAllocate(heapBytes)) {
+    } else if (heapBytes > memory.getPool().getTaskShareBytes() / 2
+        || !memory.tryAllocate(heapBytes)) {
       return matchPartitions(input, digests, level, context, otherRows);
     }
     Map<Digest, Integer> counts = new HashMap<>();
@@ -158,7 +160,11 @@ public final class OutputLog implements AutoCloseable {
 
   /** Divides {@code digests} and all of {@code input} on disk, and matches each partition. */
   private boolean matchPartitions(
-      Operator input, Iterator<Digest> digests, int level, TaskContext context, RowSpool otherRows) {
+      Operator input,
+      Iterator<Digest> digests,
+      int level,
+      TaskContext context,
+      RowSpool otherRows) {
     SpillPartitions digestPartitions = new SpillPartitions(context, level);
     long[] digestCounts = new long[SpillPartitions.COUNT];
     ColumnBatch columns = new ColumnBatch(2);

@@ -1,16 +1,19 @@
 package dev.muro.schema.lease;
 
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.Clock;
 import dev.muro.common.Span;
 import dev.muro.schema.rewrite.RewriteProtocol;
 import dev.muro.schema.rewrite.RewriteProtocol.TransactionCounts;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.txn.api.KvTransaction;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +35,12 @@ public final class OpenTransactions {
     private volatile boolean hasTimestamp;
     private volatile boolean hasLocks;
     private volatile List<Span> usedSpans = List.of(Span.USER);
+    private final long startNanos = clock.getMonotonicNanos();
+    private final Set<Dependencies> statements = ConcurrentHashMap.newKeySet();
+    private volatile @Nullable KvTransaction transaction;
+
+    /** When {@link #releaseOutdatedLocks} first found it behind a rewrite of its tables. */
+    private volatile @Nullable Long outdatedNanos;
 
     private Registration(
         StoredCatalog schema, boolean readOnly, @Nullable BooleanSupplier sessionSignal) {
@@ -76,6 +85,7 @@ public final class OpenTransactions {
     /** Declares that the transaction has moved to the catalog {@code newer}. */
     public void setSchema(StoredCatalog newer) {
       schema = newer;
+      outdatedNanos = null;
     }
 
     /** Declares that the transaction no longer reads only a snapshot. */
@@ -87,6 +97,20 @@ public final class OpenTransactions {
     /** Declares that a statement of a read-write transaction names these tables or views. */
     public void recordRelations(Collection<String> names) {
       relationNames.addAll(names);
+    }
+
+    /** Declares that a statement with {@code dependencies} reads or writes rows in {@code user}. */
+    public void recordStatement(Dependencies dependencies, KvTransaction user) {
+      statements.add(dependencies);
+      transaction = user;
+    }
+
+    private boolean mayHaveLocksIn(List<Span> spans) {
+      return hasLocks
+          && statements.stream()
+              .flatMap(Dependencies::streamRelationNames)
+              .flatMap(name -> schema.catalog().findTable(name).stream())
+              .anyMatch(table -> overlapsAny(table.listSpans(), spans));
     }
 
     private boolean hasLockedOnlyOutside(List<Span> spans) {
@@ -196,6 +220,43 @@ public final class OpenTransactions {
       drainExpiries.put(request, nowNanos + DRAIN_LIFETIME.toNanos());
     }
     return new TransactionCounts(new Counts(affectedCount, unrelatedCount), highestTimestamp.get());
+  }
+
+  /** Counts the transactions that {@code request} describes. */
+  public TransactionCounts countWriters(RewriteProtocol.CountWriters request) {
+    long latestStartNanos = clock.getMonotonicNanos() - request.minAgeNanos();
+    long count =
+        registrations.stream()
+            .filter(entry -> entry.startNanos <= latestStartNanos)
+            .filter(entry -> entry.mayHaveLocksIn(request.spans()))
+            .count();
+    return new TransactionCounts(new Counts((int) count, 0), 0);
+  }
+
+  /** Returns whether {@link #countWriters} counts {@code transaction} for {@code spans}. */
+  public boolean isWriterOf(KvTransaction transaction, List<Span> spans) {
+    return registrations.stream()
+        .anyMatch(entry -> transaction.equals(entry.transaction) && entry.mayHaveLocksIn(spans));
+  }
+
+  /**
+   * Takes the locks from the transactions on {@code spans} that repeated calls have found below
+   * {@code version} for {@code timeout}. They are fenced by then, and would only block a backfill.
+   */
+  public void releaseOutdatedLocks(long version, List<Span> spans, Duration timeout) {
+    long nowNanos = clock.getMonotonicNanos();
+    for (Registration entry : registrations) {
+      KvTransaction transaction = entry.transaction;
+      if (transaction != null
+          && entry.schema.catalog().version() < version
+          && entry.mayHaveLocksIn(spans)) {
+        long sinceNanos = Objects.requireNonNullElse(entry.outdatedNanos, nowNanos);
+        entry.outdatedNanos = sinceNanos;
+        if (nowNanos - sinceNanos >= timeout.toNanos()) {
+          transaction.abandonLocks("it has outlasted the wait of an online schema change");
+        }
+      }
+    }
   }
 
   /**

@@ -41,7 +41,7 @@ final class RewriteDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RewriteDriver.class);
 
   /** A transaction that is open for longer fails with 40001 at its next access to the tables. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
   /** Enough for a short transaction that has yet to reach the tables. */
   private static final Duration UNRELATED_DRAIN_TIMEOUT = Duration.ofMillis(500);

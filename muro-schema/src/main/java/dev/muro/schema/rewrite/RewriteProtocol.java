@@ -82,4 +82,10 @@ public final class RewriteProtocol {
 
   /** The receiver counts 1 as affected if its disk has no spare space. Needs protocol version 9. */
   record CountFullDisks() implements Request {}
+
+  /**
+   * The receiver counts as affected its transactions that may have locks in {@code spans}, and
+   * began at least {@code minAgeNanos} ago. Needs protocol version 9.
+   */
+  public record CountWriters(List<Span> spans, long minAgeNanos) implements Request {}
 }

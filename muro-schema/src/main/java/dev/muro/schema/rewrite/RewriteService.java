@@ -164,13 +164,14 @@ public final class RewriteService implements LayoutRewriter {
   }
 
   /**
-   * Restarts postponed rewrites, creates missing jobs and clears dropped data, if this node leads
-   * the system group. Blocks.
+   * Releases the locks of fenced transactions. If this node leads the system group, also restarts
+   * postponed rewrites, creates missing jobs and clears dropped data. Blocks.
    */
   public void maintainRewrites() {
     StoredCatalog cached = store.getCache().getCurrent();
     long previousVersion = previousMaintenanceVersion;
     previousMaintenanceVersion = cached.catalog().version();
+    getOpenWriters().releaseOutdatedLocks(cached);
     if (!jobs.isScheduler()) {
       return;
     }
@@ -275,6 +276,10 @@ public final class RewriteService implements LayoutRewriter {
       }
     }
     return spans.getFirst().start();
+  }
+
+  public OpenWriters getOpenWriters() {
+    return new OpenWriters(context, openTransactions);
   }
 
   public DroppedColumnEraser createColumnEraser() {
@@ -555,6 +560,8 @@ public final class RewriteService implements LayoutRewriter {
               () ->
                   openTransactions.countTransactions(
                       new CountTransactions(0, Long.MAX_VALUE, spans, List.of())));
+      case RewriteProtocol.CountWriters count ->
+          runBlocking(() -> openTransactions.countWriters(count));
       case RewriteProtocol.CountFullDisks _ ->
           runBlocking(
               () ->

@@ -298,6 +298,12 @@ public interface KvTransaction extends LockingReader {
    */
   default void releaseLocks(BooleanSupplier isDeadlocked) {}
 
+  /**
+   * Gives up all locks, as after a wound, unless a read or the commit is running. If some are
+   * explicit, the transaction fails with 40001 and {@code reason}. Thread-safe.
+   */
+  default void abandonLocks(String reason) {}
+
   /** Returns whether a savepoint is open. */
   default boolean hasSavepoint() {
     return false;

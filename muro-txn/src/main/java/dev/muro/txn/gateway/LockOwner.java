@@ -125,12 +125,19 @@ final class LockOwner {
     }
   }
 
-  /** Gives up all locks if the transaction is idle. Its next check of them then fails. */
   private void reclaimLocks() {
-    if (deadlocks.isIdleFor(Timeouts.IDLE_HOLDER_NANOS)) {
+    releaseIdleLocks(
+        Timeouts.IDLE_HOLDER_NANOS, "it was idle while a leader needed the memory of its locks");
+  }
+
+  /**
+   * Gives up all locks if the transaction has been idle for {@code idleNanos}. Its next check of
+   * explicit ones then fails with {@code reason}.
+   */
+  void releaseIdleLocks(long idleNanos, String reason) {
+    if (deadlocks.isIdleFor(idleNanos)) {
       if (!explicitLocks.isEmpty()) {
-        var _ =
-            explicitLocks.recordLoss("it was idle while a leader needed the memory of its locks");
+        var _ = explicitLocks.recordLoss(reason);
       }
       releaseLocks();
     }

@@ -119,6 +119,11 @@ final class Transaction implements KvTransaction {
     }
   }
 
+  @Override
+  public void abandonLocks(String reason) {
+    gateway.node().execute(() -> owner.releaseIdleLocks(ended.get() ? Long.MAX_VALUE : 0, reason));
+  }
+
   CompletableFuture<List<ReadResult>> startRead(ReadRound read, @Nullable HiddenWrites hidden) {
     localFence.checkReads(read.requests());
     buffer.reserveReads(read.requests().size());
@@ -506,7 +511,6 @@ final class Transaction implements KvTransaction {
     if (ended.getAndSet(true)) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-
     return submitOperation(
         _ -> cancel(),
         () -> {
