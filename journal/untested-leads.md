@@ -9,7 +9,7 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Extended promises | Slow disks, and changes of voters. After an abrupt slowdown to a round trip of 4.4 s, most writes failed for 28 s. |
 | Reserved key spaces | Their backup and restore. A constrained bulk load, and the allocator's repairs during `pg_restore --single-transaction`. |
 | Seen once, on saturated cores | A stale range aggregate took 25 s, against 0.4 s fresh. With 360,000 explicit locks and a heap of 400 MB, leaders kept changing. |
-| Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. Many sessions can each keep four small cursors, which only the heap's guard counts. |
+| Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. |
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
 | Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. Four rejoins on three nodes, beside restarts of up to both others, stopped writes for 1 to 19 s, including those restarts. |
 | Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |

@@ -6,7 +6,7 @@
   produced all of those, as a prefix if the plan sorts. The client then has exactly that attempt's result. Skipping rows while streaming was
   rejected: with `LIMIT` or `random()`, a client that stops reading early would keep a mix of two results.
 - **Cost:** One SHA-256 and 16 bytes of spill space per row of a distributed query's result; not measured. A resumption needs 80 bytes of memory per
-  sent row, or fails with 53200.
+  sent row, or [spill space for the whole result](resumed-query-lacks-memory.md).
 - **Varying results:** With volatile functions, float sums, ties in `ORDER BY` or `LIMIT`, a second attempt can lack the sent rows. Such a query
   now ignores a failure once the gateway has all rows: in a sort, an aggregation, or up to 8 MiB that it reads ahead.
 - **Larger varying results:** Spilling them whole worked, but a tester's export of 610 MB then filled the gateway's disk, so that was undone.

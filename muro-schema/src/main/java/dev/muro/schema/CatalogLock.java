@@ -53,6 +53,13 @@ final class CatalogLock {
     RevocableReads granted =
         transaction.runRevocableReads(
             () -> result.set(store.lockCatalog(transaction, mode)), isForCommit);
+    StoredCatalog locked = requireNonNull(result.get());
+    if (!isForCommit && read == null && store.hasAbandonedFence(locked)) {
+      // The requests that it rejects would wait for as long as this transaction has the lock.
+      granted.revoke();
+      store.awaitVersion(locked.catalog().version() + 1);
+      return acquireLock(false);
+    }
     try {
       if (followsSavepoint || read != null) {
         // The catalog outlasts this read, and so must be replicated.
@@ -65,7 +72,7 @@ final class CatalogLock {
     isYieldable &= !isForCommit;
     granted.setYieldable(isYieldable);
     read = granted;
-    committed = requireNonNull(result.get());
+    committed = locked;
     return committed;
   }
 

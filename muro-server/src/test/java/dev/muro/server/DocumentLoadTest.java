@@ -72,6 +72,17 @@ class DocumentLoadTest extends ClusterTestBase {
     assertThat(listRewrites("bonds")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"notes, INSERT INTO notes VALUES (-1)", "memos, CREATE TABLE unrelated (id int)"})
+  void layoutStaysBesideAnOpenWriterOrMigration(String table, String sql) throws Exception {
+    executeSql("CREATE TABLE " + table + " (id int PRIMARY KEY, body text)", "BEGIN", sql);
+
+    assertThat(copyRows(3, table, 0, "")).isEqualTo(ROW_COUNT);
+
+    executeSql("COMMIT");
+    assertThat(listRewrites(table)).isEmpty();
+  }
+
   /** The load begins again for its new layout, after the change has committed. */
   @ParameterizedTest
   @CsvSource(

@@ -7,11 +7,14 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.jobs.Timers;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.Values;
@@ -43,6 +46,9 @@ public record DocumentSeparator(
 
   /** Longer than a rewrite waits for the table's open transactions. */
   private static final Duration REWRITE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Outlasts the parallel loads that are about to wait too, and single schema changes. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -116,7 +122,10 @@ public record DocumentSeparator(
    */
   public void applyLayout(LayoutChange.Fragment change) {
     try {
-      Futures.await(rewrites.startRewrite(change, REASON));
+      if (!isSeparating(change.tableName())) {
+        awaitOtherTransactions(change.tableName());
+        Futures.await(rewrites.startRewrite(change, REASON));
+      }
     } catch (MuroException e) {
       LOG.debug("A load has started no rewrite after SQLSTATE {}", e.getSqlState());
       CancellationScope.checkCancellation();
@@ -127,6 +136,23 @@ public record DocumentSeparator(
         && environment.clock().getMonotonicNanos() < deadlineNanos) {
       CancellationScope.checkCancellation();
       Timers.sleepFor(environment, POLL_INTERVAL);
+    }
+  }
+
+  /** Fails with 55P03 if a rewrite would abort an open writer, or wait for an open migration. */
+  private void awaitOtherTransactions(String tableName) {
+    KvTransaction probe = store.getClient().begin(KvClient.ANY_SCHEMA_VERSION, null);
+    try {
+      List<Span> spans = store.getCache().getCatalog().getTable(tableName).listSpans();
+      rewrites.getOpenWriters().awaitWriters(spans, probe, LOCK_TIMEOUT);
+      if (!Timers.awaitSuccess(
+          environment,
+          probe.readForUpdate(List.of(new ReadRequest.Get(SystemKeys.CATALOG))),
+          LOCK_TIMEOUT)) {
+        throw new MuroException(SqlState.LOCK_NOT_AVAILABLE, "the catalog is locked");
+      }
+    } finally {
+      probe.rollback();
     }
   }
 }

@@ -553,8 +553,10 @@ public final class RewriteService implements LayoutRewriter {
   private CompletableFuture<RewriteProtocol.Response> handleRequest(
       RewriteProtocol.Request request) {
     return switch (request) {
-      case RewriteProtocol.AnnounceFence fence ->
-          CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
+      case RewriteProtocol.AnnounceFence fence -> {
+        store.recordFence(fence.version());
+        yield CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
+      }
       case RewriteProtocol.CountUsers(List<Span> spans) ->
           runBlocking(
               () ->

@@ -12,6 +12,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * <p>A change locks the catalog, fences the affected groups with the next version, and only then
  * commits. So no node can use a version before its predecessor is rejected where that matters. If
  * the change dies between fence and commit, the first request that the fence rejects commits that
- * version with the old content.
+ * version with the old content. So does the next change that may keep the lock.
  */
 public final class CatalogStore {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
@@ -79,6 +81,14 @@ public final class CatalogStore {
 
   /** This node receives its own announcement too. */
   private volatile Bytes lastAnnouncement = Bytes.EMPTY;
+
+  /** The highest version whose fences this node has heard of. */
+  private final AtomicLong highestFencedVersion = new AtomicLong();
+
+  /** A {@code transaction} that waits for the catalog's lock to commit {@code version}. */
+  private record VersionCommit(long version, KvTransaction transaction) {}
+
+  private volatile @Nullable VersionCommit versionCommit;
 
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
   public CatalogStore(
@@ -160,8 +170,19 @@ public final class CatalogStore {
     }
   }
 
+  /** Records that a change has begun to fence with {@code version}. Does not block. */
+  public void recordFence(long version) {
+    highestFencedVersion.accumulateAndGet(version, Math::max);
+  }
+
+  /** Returns whether a change that held the lock on {@code locked} has failed after its fences. */
+  public boolean hasAbandonedFence(StoredCatalog locked) {
+    return highestFencedVersion.get() == locked.catalog().version() + 1;
+  }
+
   /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */
   public void awaitVersion(long fencedVersion) {
+    recordFence(fencedVersion);
     // A fence rejects all sessions at once. Each would hold the catalog's lock for a round trip.
     while (cache.getCatalog().version() < fencedVersion) {
       versionFetch.runOrJoin(() -> fetchVersion(fencedVersion));
@@ -191,13 +212,30 @@ public final class CatalogStore {
 
   private void advanceVersion(long fencedVersion) {
     try {
-      changeCatalog(
-          stored ->
+      changeCatalogAndKeys(
+          attempt -> {
+            versionCommit = new VersionCommit(fencedVersion, attempt);
+            cancelNeedlessVersionCommit();
+          },
+          (stored, _) ->
               stored.catalog().version() < fencedVersion
                   ? stored.withCatalog(stored.catalog().incrementVersion())
                   : stored);
     } catch (MuroException e) {
-      throw toNotApplied(e, "the catalog to obtain version " + fencedVersion);
+      if (cache.getCatalog().version() < fencedVersion) {
+        throw toNotApplied(e, "the catalog to obtain version " + fencedVersion);
+      }
+      CancellationScope.checkCancellation();
+    } finally {
+      versionCommit = null;
+    }
+  }
+
+  /** Once another has committed the version, the lock can pass to a change that stays open. */
+  private void cancelNeedlessVersionCommit() {
+    VersionCommit waiting = versionCommit;
+    if (waiting != null && waiting.version() <= cache.getCatalog().version()) {
+      waiting.transaction().rollback();
     }
   }
 
@@ -209,11 +247,18 @@ public final class CatalogStore {
   /** As {@link #changeCatalog}; {@code operation} can write system keys in the same transaction. */
   public StoredCatalog changeCatalogAndKeys(
       BiFunction<StoredCatalog, KvTransaction, StoredCatalog> operation) {
+    return changeCatalogAndKeys(_ -> {}, operation);
+  }
+
+  private StoredCatalog changeCatalogAndKeys(
+      Consumer<KvTransaction> attemptListener,
+      BiFunction<StoredCatalog, KvTransaction, StoredCatalog> operation) {
     Transactions.Committed<StoredCatalog> committed =
         Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             attempt -> {
+              attemptListener.accept(attempt);
               StoredCatalog previous = lockCatalog(attempt);
               StoredCatalog changed = operation.apply(previous, attempt);
               if (changed.catalog().version() > previous.catalog().version()) {
@@ -306,6 +351,7 @@ public final class CatalogStore {
   private void adoptCatalog(StoredCatalog committed) {
     client.observeTimestamp(committed.minimumTimestamp());
     cache.offerCatalog(committed);
+    cancelNeedlessVersionCommit();
   }
 
   public ClusterTopology getTopology() {

@@ -12,13 +12,17 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
+import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,6 +169,64 @@ class BlockedWorkTest {
     cluster.crashNode(sampler);
 
     cluster.getSimulation().runUntil(analyze::isDone, Duration.ofSeconds(5));
+  }
+
+  @Test
+  void indexBuildOutlastsAnIdleWriter() {
+    cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
+    EngineTransaction writer =
+        cluster.await(beginWriter(1, "UPDATE notes SET body = 'b' WHERE id = 1", 0));
+
+    CompletableFuture<?> build = submitStatement("CREATE INDEX ON notes (body)");
+
+    cluster.getSimulation().runUntil(build::isDone, TIMEOUT);
+    cluster.await(build);
+    assertFails(SqlState.SERIALIZATION_FAILURE, submitCommit(1, writer));
+    assertThat(cluster.runStatement(0, "SELECT id FROM notes WHERE id = 1 AND body = 'a'").rows())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nextMigrationKeepsNoReaderAtTheFenceOfTheLastOne(boolean isFirstAborted) {
+    cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
+    EngineTransaction first = cluster.await(beginWriter(0, "ALTER TABLE notes ADD title text", 1));
+    if (isFirstAborted) {
+      // The key is absent, which the commit finds only after its fences.
+      first.requireFenceKeys(Set.of(SystemKeys.RESTORED_CATALOG));
+    }
+    CompletableFuture<?> second = beginWriter(1, "CREATE TABLE other (id int)", 0);
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<?> commit = submitCommit(0, first);
+
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      reads.add(
+          cluster.submitTask(
+              2,
+              node ->
+                  SqlSession.runTransaction(node, true, "SELECT body FROM notes WHERE id = 1")));
+      cluster.getSimulation().runFor(Duration.ofMillis(20));
+    }
+    cluster.await(second);
+    reads.forEach(cluster::await);
+    assertThat(commit.isCompletedExceptionally()).isEqualTo(isFirstAborted);
+  }
+
+  /** Leaves a transaction open after {@code sql} and a COPY of {@code rowCount} rows to "loads". */
+  private CompletableFuture<EngineTransaction> beginWriter(int site, String sql, int rowCount) {
+    return cluster.submitTask(
+        site, node -> SqlSession.beginLoad(node, sql, "COPY loads FROM STDIN", rowCount));
+  }
+
+  private CompletableFuture<?> submitCommit(int site, EngineTransaction transaction) {
+    return cluster.submitTask(
+        site,
+        _ -> {
+          transaction.commit();
+          return true;
+        });
   }
 
   private boolean hasRewriteIn(RewriteJob.Phase phase) {
