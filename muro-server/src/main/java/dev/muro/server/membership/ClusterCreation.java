@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,9 +142,7 @@ public final class ClusterCreation {
     stampedNames.removeIf(name -> dataNames.contains(name) && absentNames.contains(name));
     dataNames.removeAll(absentNames);
     requireOneIdentity(dataNames);
-    Function<String, NodeId> nodeIds = name -> requireNonNull(membership.findMember(name)).id();
-    SortedMap<String, HistoryEvidence> evidence = fetchComparableEvidence(dataNames);
-    Set<String> unrelatedNames = HistoryComparison.findUnrelatedNodes(evidence, nodeIds);
+    Set<String> unrelatedNames = findUnrelatedNodes(dataNames, membership);
     stampedNames.removeAll(unrelatedNames);
     if (2 * stampedNames.size() <= membership.members().size()) {
       throw new IOException(
@@ -153,8 +150,8 @@ public final class ClusterCreation {
               .formatted(absentNames, unrelatedNames));
     }
     if (!absentNames.isEmpty() && !acceptsDataLoss) {
-      evidence.keySet().removeAll(unrelatedNames);
-      HistoryComparison.requireGroupMajorities(evidence, nodeIds);
+      dataNames.removeAll(unrelatedNames);
+      requireGroupMajorities(dataNames, membership);
     }
     if (!unrelatedNames.isEmpty()) {
       LOG.warn(
@@ -188,7 +185,7 @@ public final class ClusterCreation {
   /**
    * Asks each node for the ends of its logs, and then for its entries where the others' logs end.
    */
-  private SortedMap<String, HistoryEvidence> fetchComparableEvidence(Set<String> nodeNames)
+  private Set<String> findUnrelatedNodes(Set<String> nodeNames, Membership membership)
       throws IOException {
     List<HistoryEvidence.EntryId> entryIds =
         fetchEvidence(nodeNames, List.of()).values().stream()
@@ -196,7 +193,19 @@ public final class ClusterCreation {
             .map(HistoryEvidence.EntryDigest::id)
             .distinct()
             .toList();
-    return fetchEvidence(nodeNames, entryIds);
+    return HistoryComparison.findUnrelatedNodes(
+        fetchEvidence(nodeNames, entryIds),
+        name -> requireNonNull(membership.findMember(name)).id());
+  }
+
+  private void requireGroupMajorities(Set<String> nodeNames, Membership membership)
+      throws IOException {
+    Map<NodeId, VoterEvidence> nodes = new TreeMap<>();
+    session
+        .callAll(nodeNames, MembershipProtocol.GET_VOTERS, new NoContent(), WRITE_TIMEOUT)
+        .requireAll("the upgrade has not begun")
+        .forEach((name, evidence) -> nodes.put(membership.getAdmittedMember(name).id(), evidence));
+    VoterEvidence.requireGroupMajorities(nodes);
   }
 
   private SortedMap<String, HistoryEvidence> fetchEvidence(

@@ -2,11 +2,9 @@ package dev.muro.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.server.membership.HistoryEvidence.AppliedPrefix;
 import dev.muro.server.membership.HistoryEvidence.CatalogInterval;
 import dev.muro.server.membership.HistoryEvidence.EntryDigest;
 import java.io.IOException;
@@ -21,7 +19,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,39 +75,6 @@ final class HistoryComparison {
       }
     }
     return unrelated;
-  }
-
-  /** Throws unless {@code nodes} have a replica of each key, and are most voters of each group. */
-  static void requireGroupMajorities(
-      SortedMap<String, HistoryEvidence> nodes, Function<String, NodeId> nodeIds)
-      throws IOException {
-    Map<GroupId, AppliedPrefix> newestPrefixes = new TreeMap<>();
-    List<Span> uncoveredSpans = List.of(Span.ALL);
-    for (HistoryEvidence evidence : nodes.values()) {
-      uncoveredSpans = SpanSets.subtract(uncoveredSpans, evidence.spans());
-      for (AppliedPrefix prefix : evidence.appliedPrefixes()) {
-        newestPrefixes.merge(
-            prefix.groupId(),
-            prefix,
-            BinaryOperator.maxBy(Comparator.comparingLong(AppliedPrefix::index)));
-      }
-    }
-    List<NodeId> presentNodes = nodes.keySet().stream().map(nodeIds).toList();
-    for (AppliedPrefix prefix : newestPrefixes.values()) {
-      List<NodeId> voters = prefix.voters();
-      if (2 * voters.stream().filter(presentNodes::contains).count() <= voters.size()) {
-        throw createLossRefusal("at least half of the copies of group " + prefix.groupId().value());
-      }
-    }
-    if (!uncoveredSpans.isEmpty()) {
-      throw createLossRefusal("all copies of a group");
-    }
-  }
-
-  private static IOException createLossRefusal(String lostCopies) {
-    return new IOException(
-        "nothing was upgraded: the absent nodes have %s, so acknowledged commits may be lost; start them on their data, or repeat with --accept-data-loss and then run 'muro recover'"
-            .formatted(lostCopies));
   }
 
   private static void requireMatchingCatalogs(SortedMap<String, HistoryEvidence> nodes)

@@ -39,6 +39,9 @@ public final class MembershipProtocol {
       new Operation<>(
           "get-history", Codec.of(HistoryEvidence.Query.class), Codec.of(HistoryEvidence.class));
 
+  static final Operation<NoContent, VoterEvidence> GET_VOTERS =
+      new Operation<>("get-voters", Codec.of(NoContent.class), Codec.of(VoterEvidence.class));
+
   /** Freezes an unstamped node, so that it keeps its data when other nodes start before it. */
   static final Operation<NoContent, NoContent> PREPARE_UPGRADE =
       new Operation<>("prepare-upgrade", Codec.of(NoContent.class), Codec.of(NoContent.class));

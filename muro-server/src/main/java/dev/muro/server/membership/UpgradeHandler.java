@@ -1,5 +1,6 @@
 package dev.muro.server.membership;
 
+import java.util.function.BiFunction;
 import dev.muro.common.Disk;
 import dev.muro.net.netty.FileDisk;
 import dev.muro.net.operator.OperatorService;
@@ -30,7 +31,8 @@ final class UpgradeHandler {
   }
 
   void registerOperations(OperatorService operators) {
-    operators.register(MembershipProtocol.GET_HISTORY, this::readEvidence);
+    operators.register(MembershipProtocol.GET_HISTORY, query -> readEvidence((store, log) -> HistoryEvidence.readEvidence(store, log, query)));
+    operators.register(MembershipProtocol.GET_VOTERS, _ -> readEvidence(VoterEvidence::readEvidence));
     operators.register(
         MembershipProtocol.PREPARE_UPGRADE,
         _ -> {
@@ -39,8 +41,8 @@ final class UpgradeHandler {
         });
   }
 
-  private HistoryEvidence readEvidence(HistoryEvidence.Query query) throws IOException {
-    CompletableFuture<HistoryEvidence> evidence = new CompletableFuture<>();
+  private <T> T readEvidence(BiFunction<Store, OfflineLog, T> reader) throws IOException {
+    CompletableFuture<T> evidence = new CompletableFuture<>();
     // The lock keeps an adoption from starting Raft while the log is open.
     identity.runExclusively(
         () -> {
@@ -52,7 +54,7 @@ final class UpgradeHandler {
             SharedLog.requireStoredLog(new FileDisk(directory.getLogDirectory()));
           }
           try (OfflineLog log = RecoveryService.openLog(directory.getLogDirectory())) {
-            evidence.complete(HistoryEvidence.readEvidence(identity.getStore(), log, query));
+            evidence.complete(reader.apply(identity.getStore(), log));
           }
         });
     return evidence.join();

@@ -15,7 +15,6 @@ import dev.muro.server.membership.HistoryEvidence.EntryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -90,28 +89,6 @@ class HistoryComparisonTest {
     assertThat(compareNodes(system, system, system, user, user, spare)).isEmpty();
   }
 
-  @Test
-  void refusesAbsentNodesWithHalfOfAGroup() throws IOException {
-    HistoryEvidence voter = createSplitGroupLog(900, 902, 2, 2, 2);
-    HistoryEvidence spare = new HistoryEvidence(List.of(), false, List.of(), List.of(), null);
-    requireGroupMajorities(Map.of("n0", voter, "n2", voter, "n3", spare));
-    assertThatThrownBy(() -> requireGroupMajorities(Map.of("n0", voter, "n3", spare, "n4", spare)))
-        .hasMessageContaining("half of the copies of group 73019");
-    assertThatThrownBy(
-            () -> requireGroupMajorities(Map.of("n3", createEvidence(Span.SYSTEM, 900, 1))))
-        .hasMessageContaining("all copies of a group");
-  }
-
-  private static void requireGroupMajorities(Map<String, HistoryEvidence> nodes)
-      throws IOException {
-    HistoryComparison.requireGroupMajorities(
-        new TreeMap<>(nodes), HistoryComparisonTest::parseNodeId);
-  }
-
-  private static NodeId parseNodeId(String name) {
-    return new NodeId(Integer.parseInt(name.substring(1)));
-  }
-
   private static HistoryEvidence createEvidence(Span span, long index, long checksum) {
     EntryId id = new EntryId(GroupDescriptor.SYSTEM_GROUP, new LogPosition(2, index));
     return new HistoryEvidence(
@@ -149,6 +126,7 @@ class HistoryComparisonTest {
     for (HistoryEvidence node : nodes) {
       evidenceByName.put("n" + evidenceByName.size(), node);
     }
-    return HistoryComparison.findUnrelatedNodes(evidenceByName, HistoryComparisonTest::parseNodeId);
+    return HistoryComparison.findUnrelatedNodes(
+        evidenceByName, name -> new NodeId(Integer.parseInt(name.substring(1))));
   }
 }
