@@ -1,5 +1,11 @@
 package dev.muro.jobs;
 
+import java.util.Map;
+import java.util.TreeMap;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Membership;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
@@ -24,6 +30,9 @@ public final class JobAbortMarkers {
   private static final ReadRequest SCAN =
       new ReadRequest.Scan(Span.ofPrefix(PREFIX), false, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
+  private static final Bytes ALL_JOBS = Bytes.of(1);
+  private static final long IDS_PER_RECOVERY = 1_000_000_000;
+
   private final JobStore store;
 
   /** A recovery restarts all nodes, so a process finds no marker after its first call. */
@@ -33,8 +42,30 @@ public final class JobAbortMarkers {
     this.store = store;
   }
 
-  /** Returns the key in the system group that aborts the jobs of {@code kind}, with any value. */
-  public static Bytes createKey(String kind) {
+  /**
+   * Returns the writes to the system group that abort the jobs of {@code kinds}.
+   *
+   * <p>Nodes of protocol 8 leave the markers in place, and start further jobs. So before version 9,
+   * those get identifiers from a new range, whose start is each marker's value.
+   *
+   * @param membership that of the recovered cluster
+   */
+  public static Map<Bytes, Bytes> createWrites(List<String> kinds, Membership membership) {
+    Map<Bytes, Bytes> writes = new TreeMap<>();
+    Bytes value = ALL_JOBS;
+    if (!new ClusterTopology(membership).isVersionActive(9)) {
+      long firstId =
+          JobService.FIRST_GENERATED_ID + IDS_PER_RECOVERY * membership.predecessorIds().size();
+      value = new BytesWriter().writeLong(firstId).toBytes();
+      writes.put(JobStore.COUNTER_KEY, value);
+    }
+    for (String kind : kinds) {
+      writes.put(createKey(kind), value);
+    }
+    return writes;
+  }
+
+  private static Bytes createKey(String kind) {
     return PREFIX.concat(Bytes.ofUtf8(kind));
   }
 
@@ -47,12 +78,9 @@ public final class JobAbortMarkers {
   }
 
   private static boolean abortMarkedJobs(KvTransaction transaction) {
-    List<Bytes> keys =
-        Futures.await(transaction.readForUpdate(List.of(SCAN))).getFirst().rows().stream()
-            .map(KeyValue::key)
-            .toList();
+    List<KeyValue> markers = Futures.await(transaction.readForUpdate(List.of(SCAN))).getFirst().rows();
     for (JobRecord job : JobStore.listJobs(transaction)) {
-      if (keys.contains(createKey(job.kind()))
+      if (markers.stream().anyMatch(marker -> coversJob(marker, job))
           && (job.state() == JobState.RUNNING || job.state() == JobState.PAUSED)) {
         JobStore.writeJob(
             transaction,
@@ -60,7 +88,12 @@ public final class JobAbortMarkers {
             job.withError(ERROR).startEpoch(JobState.REVERTING, job.owner()));
       }
     }
-    keys.forEach(transaction::delete);
+    markers.forEach(marker -> transaction.delete(marker.key()));
     return true;
+  }
+
+  private static boolean coversJob(KeyValue marker, JobRecord job) {
+    return marker.key().equals(createKey(job.kind()))
+        && (marker.value().equals(ALL_JOBS) || job.id() < new BytesReader(marker.value()).readLong());
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes job records and their fences in the system group. Reads and commits block. */
 final class JobStore {
   static final Bytes FENCE_PREFIX = createPrefix("job-fence ");
+  static final Bytes COUNTER_KEY = createPrefix("job-counter");
   private static final Bytes RECORD_PREFIX = createPrefix("job ");
   private static final int MAX_RECORD_BYTES = 4 << 20;
   private static final int PAGE_ROWS = 1024;
@@ -108,13 +109,12 @@ final class JobStore {
    * Returns an identifier from {@link JobService#FIRST_GENERATED_ID} on that no other commit gets.
    */
   static long allocateId(KvTransaction transaction) {
-    Bytes key = createPrefix("job-counter");
     Bytes stored =
-        Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Get(key))))
+        Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Get(COUNTER_KEY))))
             .getFirst()
             .getValue();
     long id = stored == null ? JobService.FIRST_GENERATED_ID : new BytesReader(stored).readLong();
-    transaction.put(key, new BytesWriter().writeLong(id + 1).toBytes());
+    transaction.put(COUNTER_KEY, new BytesWriter().writeLong(id + 1).toBytes());
     return id;
   }
 

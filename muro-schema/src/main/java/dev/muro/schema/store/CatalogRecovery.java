@@ -200,8 +200,7 @@ public final class CatalogRecovery {
                     new BytesWriter()
                         .writeInt(findNextReservedKeySpace(chosen.catalog(), system) + skippedCount)
                         .toBytes()));
-    listAbortedJobKinds(newest, stored)
-        .forEach(kind -> writes.put(JobAbortMarkers.createKey(kind), Bytes.of(1)));
+    writes.putAll(JobAbortMarkers.createWrites(listAbortedJobKinds(newest, stored), plan.membership()));
     commands.add(OfflineGroupState.encodeCommit(writes, timestamp));
     return plan.withApplicationPart(
         commands,
