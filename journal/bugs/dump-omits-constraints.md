@@ -8,5 +8,5 @@
   `CREATE TABLE` replaces it by the constraint (`PlacementImporter`). A new root table now gets a group at its allowed sites if there is none; before, its first rows could be written
   elsewhere, also under a constraint that had outlasted a dropped table. The allocator no longer merges such a group away while the creating transaction is open.
 - **Cost:** A table that is restored into PostgreSQL has one more check. An inherited constraint becomes the descendant's own. Restoring a constraint needs a superuser, like setting one.
-  The allocator learns of a constraint at its commit, so during a restore with `--single-transaction` a repair does not obey it yet, nor does a move of another table's group that lay at the allowed sites.
+  [A later fix](repair-ignores-uncommitted-constraint.md) tells the allocator of the constraint before its commit.
 - **Test:** `PlacementConstraintTest.dumpCarriesTheConstraintsThroughPostgres` and the cases after it; `FamiliesTest`.

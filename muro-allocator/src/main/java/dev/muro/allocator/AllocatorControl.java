@@ -74,10 +74,17 @@ public final class AllocatorControl {
 
   /** Changes the policy, and completes once the allocator follows it. */
   public CompletableFuture<Void> updatePolicy(UnaryOperator<AllocatorPolicy> change) {
-    return store
-        .updatePolicy(change)
-        .thenCompose(_ -> sendUntilAccepted(new ControlProtocol.ReloadPolicy(false)))
-        .thenAccept(_ -> {});
+    return store.updatePolicy(change).thenCompose(_ -> reloadPolicy());
+  }
+
+  /** Completes once the allocator follows the stored policy and uncommitted constraints. */
+  CompletableFuture<Void> reloadPolicy() {
+    return sendUntilAccepted(new ControlProtocol.ReloadPolicy(false)).thenAccept(_ -> {});
+  }
+
+  /** Returns the publisher for one transaction. */
+  public ConstraintPublisher createConstraintPublisher() {
+    return new ConstraintPublisher(environment, store, this);
   }
 
   /** Ends a pause, and returns the groups of forced and cancelled moves to the allocator. */

@@ -5,6 +5,7 @@ import dev.muro.allocator.AllocatorMessage.SiteReport;
 import dev.muro.allocator.moves.MoveExecutor;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.policy.UncommittedConstraints;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
@@ -20,6 +21,7 @@ import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -113,6 +115,7 @@ final class GlobalAllocator {
   /** Like {@link #search}, null until it is loaded. */
   private @Nullable AllocatorPolicy policy;
 
+  private @Nullable UncommittedConstraints uncommittedConstraints;
   private @Nullable AllocationSearch search;
   private @Nullable CostModel costModel;
   private boolean stopped;
@@ -120,6 +123,7 @@ final class GlobalAllocator {
   private long policyLoadCount;
   private long appliedPolicyLoad;
   private long tickCount;
+  private double uncommittedExpirySeconds;
 
   /** While true, a background thread owns {@link #search}. */
   private boolean searching;
@@ -155,7 +159,7 @@ final class GlobalAllocator {
             dependencies.admin(),
             dependencies.store(),
             dependencies.rewriter(),
-            dependencies.catalog());
+            this::getConstrainedCatalog);
     this.design = new DesignLoop(environment, dependencies);
     executor.start();
   }
@@ -317,8 +321,7 @@ final class GlobalAllocator {
         new ClusterState(
             topology.getSnapshot(),
             design.applyCapacities(costModel),
-            Families.of(
-                dependencies.catalog().get(), policy.constraints(), design.expectsRewrite()),
+            Families.of(getConstrainedCatalog(), policy.constraints(), design.expectsRewrite()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,
@@ -401,15 +404,28 @@ final class GlobalAllocator {
     return dependencies
         .store()
         .readPolicy()
-        .thenAcceptAsync(
-            loaded -> {
+        .thenAcceptBothAsync(
+            dependencies.store().readUncommittedConstraints(),
+            (loaded, constraints) -> {
               // An earlier load can finish later.
               if (load > appliedPolicyLoad) {
                 appliedPolicyLoad = load;
                 policy = loaded;
+                if (!constraints.equals(Optional.ofNullable(uncommittedConstraints))) {
+                  uncommittedConstraints = constraints.orElse(null);
+                  uncommittedExpirySeconds =
+                      getNowSeconds() + UncommittedConstraints.LIFETIME.toSeconds();
+                }
               }
             },
             environment.loop());
+  }
+
+  private Catalog getConstrainedCatalog() {
+    Catalog catalog = dependencies.catalog().get();
+    return uncommittedConstraints == null || getNowSeconds() > uncommittedExpirySeconds
+        ? catalog
+        : uncommittedConstraints.addTo(catalog);
   }
 
   /** Starts no further steps. Steps in progress finish, and the successor resumes the moves. */

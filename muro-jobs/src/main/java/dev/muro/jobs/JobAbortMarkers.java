@@ -1,19 +1,19 @@
 package dev.muro.jobs;
 
-import java.util.Map;
-import java.util.TreeMap;
+import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.ClusterTopology;
-import dev.muro.common.Membership;
-import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
+import dev.muro.common.Membership;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The keys with which a recovery from lost data makes all unfinished jobs of a kind fail. The
@@ -78,7 +78,8 @@ public final class JobAbortMarkers {
   }
 
   private static boolean abortMarkedJobs(KvTransaction transaction) {
-    List<KeyValue> markers = Futures.await(transaction.readForUpdate(List.of(SCAN))).getFirst().rows();
+    List<KeyValue> markers =
+        Futures.await(transaction.readForUpdate(List.of(SCAN))).getFirst().rows();
     for (JobRecord job : JobStore.listJobs(transaction)) {
       if (markers.stream().anyMatch(marker -> coversJob(marker, job))
           && (job.state() == JobState.RUNNING || job.state() == JobState.PAUSED)) {
@@ -94,6 +95,7 @@ public final class JobAbortMarkers {
 
   private static boolean coversJob(KeyValue marker, JobRecord job) {
     return marker.key().equals(createKey(job.kind()))
-        && (marker.value().equals(ALL_JOBS) || job.id() < new BytesReader(marker.value()).readLong());
+        && (marker.value().equals(ALL_JOBS)
+            || job.id() < new BytesReader(marker.value()).readLong());
   }
 }

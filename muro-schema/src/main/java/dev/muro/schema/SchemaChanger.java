@@ -1,5 +1,6 @@
 package dev.muro.schema;
 
+import dev.muro.allocator.AllocatorControl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.LayoutChange;
@@ -47,6 +48,7 @@ public final class SchemaChanger {
   private final CatalogStore store;
   private final RewriteService rewrites;
   private final SequenceAllocator sequences;
+  private final AllocatorControl allocator;
   private final ToDoubleFunction<TableDescriptor> tableSizes;
 
   /**
@@ -57,7 +59,9 @@ public final class SchemaChanger {
       CatalogStore store,
       RewriteService rewrites,
       SequenceAllocator sequences,
-      ToDoubleFunction<TableDescriptor> tableSizes) {
+      ToDoubleFunction<TableDescriptor> tableSizes,
+      AllocatorControl allocator) {
+    this.allocator = allocator;
     this.sequences = sequences;
     this.store = store;
     this.rewrites = rewrites;
@@ -66,7 +70,14 @@ public final class SchemaChanger {
 
   /** Begins the schema changes of {@code transaction}, which has the version of {@code base}. */
   public SchemaTransaction beginChanges(KvTransaction transaction, StoredCatalog base) {
-    return new SchemaTransaction(store, rewrites, transaction, base, sequences, tableSizes);
+    return new SchemaTransaction(
+        store,
+        rewrites,
+        transaction,
+        base,
+        sequences,
+        tableSizes,
+        allocator.createConstraintPublisher());
   }
 
   /** Returns the definitions to which {@code change} leads, apart from the layouts of tables. */

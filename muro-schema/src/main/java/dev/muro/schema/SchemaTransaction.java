@@ -1,5 +1,6 @@
 package dev.muro.schema;
 
+import dev.muro.allocator.ConstraintPublisher;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -73,6 +74,7 @@ public final class SchemaTransaction {
   private final SequenceAllocator sequences;
   private final SequenceAlterations alterations;
   private final KeySpaceReserver reserver;
+  private final ConstraintPublisher constraints;
 
   /** The key spaces of the tables that were changed or removed since {@code original}. */
   private final Set<Span> usedSpans = new LinkedHashSet<>();
@@ -95,7 +97,9 @@ public final class SchemaTransaction {
       KvTransaction transaction,
       StoredCatalog base,
       SequenceAllocator sequences,
-      ToDoubleFunction<TableDescriptor> tableSizes) {
+      ToDoubleFunction<TableDescriptor> tableSizes,
+      ConstraintPublisher constraints) {
+    this.constraints = constraints;
     this.sequences = sequences;
     this.alterations = new SequenceAlterations(sequences, store.getTopology().isVersionActive(9));
     this.store = store;
@@ -432,8 +436,8 @@ public final class SchemaTransaction {
   }
 
   /**
-   * Starts to delete the rows of this transaction's bulk loads, unless it may have committed. Does
-   * not block.
+   * Starts to delete the rows of this transaction's bulk loads, unless it may have committed, and
+   * withdraws its uncommitted constraints. Does not block.
    */
   public void discardLoadedRows() {
     List<Span> spans = loadedSpans;
@@ -442,6 +446,7 @@ public final class SchemaTransaction {
       // A failure only loses disk space.
       var _ = store.getClient().clearSpans(spans, original.catalog().version() + 1);
     }
+    constraints.withdrawConstraints();
   }
 
   /** Drops the tables with ON COMMIT DROP. It must precede {@link #commit}. */
@@ -547,14 +552,8 @@ public final class SchemaTransaction {
     streamChangedTables(current.catalog(), catalog)
         .forEach(table -> usedSpans.addAll(table.listSpans()));
     AllowedSitePlacer placer = rewrites.createPlacer(catalog);
-    streamChangedTables(catalog, current.catalog())
-        .forEach(
-            table ->
-                placer.placeKeySpaces(
-                    table,
-                    span -> !usedSpans.contains(span),
-                    /* createsGroup= */ table.parentKey() == null
-                        && !original.catalog().tables().containsKey(table.id())));
+    List<TableDescriptor> tables = streamChangedTables(catalog, current.catalog()).toList();
+    placer.placeUncommitted(tables, original.catalog(), usedSpans, isLocked() ? constraints : null);
     current = current.withCatalog(catalog);
   }
 

@@ -174,7 +174,11 @@ public record SqlServices(
             catalogStore,
             data.leases(),
             new SchemaChanger(
-                catalogStore, data.rewrites(), sequences, statistics::getWholeMebibytes),
+                catalogStore,
+                data.rewrites(),
+                sequences,
+                statistics::getWholeMebibytes,
+                data.allocatorControl()),
             data.rewrites(),
             new DocumentSeparator(
                 environment,

@@ -1,6 +1,7 @@
 package dev.muro.allocator.moves;
 
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.policy.UncommittedConstraints;
 import dev.muro.allocator.search.SearchMemory;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
@@ -33,6 +34,10 @@ public final class AllocatorStore {
 
   private static final Bytes MEMORY_KEY = Bytes.of(0x81);
   private static final Codec<SearchMemory> MEMORY_CODEC = Codec.ofStored(SearchMemory.class);
+
+  private static final Bytes UNCOMMITTED_KEY = Bytes.of(0x82);
+  private static final Codec<UncommittedConstraints> UNCOMMITTED_CODEC =
+      Codec.ofStored(UncommittedConstraints.class);
 
   private final KvClient client;
   private final Bytes keyPrefix;
@@ -82,6 +87,32 @@ public final class AllocatorStore {
 
   public CompletableFuture<Void> writeMemory(SearchMemory memory) {
     return writeValue(keyPrefix.concat(MEMORY_KEY), MEMORY_CODEC.encode(memory));
+  }
+
+  public CompletableFuture<Optional<UncommittedConstraints>> readUncommittedConstraints() {
+    return readValue(keyPrefix.concat(UNCOMMITTED_KEY))
+        .thenApply(value -> value.map(UNCOMMITTED_CODEC::decode));
+  }
+
+  public CompletableFuture<Void> writeUncommittedConstraints(UncommittedConstraints constraints) {
+    return writeValue(keyPrefix.concat(UNCOMMITTED_KEY), UNCOMMITTED_CODEC.encode(constraints));
+  }
+
+  /** Deletes {@code expected}, unless another record has replaced it. */
+  public CompletableFuture<Void> deleteUncommittedConstraints(UncommittedConstraints expected) {
+    Bytes key = keyPrefix.concat(UNCOMMITTED_KEY);
+    KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
+    return transaction
+        .readForUpdate(List.of(new ReadRequest.Get(key)))
+        .thenCompose(
+            results -> {
+              if (UNCOMMITTED_CODEC.encode(expected).equals(results.getFirst().getValue())) {
+                transaction.delete(key);
+              }
+              return transaction.commit();
+            })
+        .whenComplete((_, _) -> transaction.rollback())
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<Void> writeValue(Bytes key, Bytes value) {

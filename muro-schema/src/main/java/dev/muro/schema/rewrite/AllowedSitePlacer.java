@@ -1,7 +1,9 @@
 package dev.muro.schema.rewrite;
 
+import dev.muro.allocator.ConstraintPublisher;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterTopology;
@@ -17,12 +19,16 @@ import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import dev.muro.schema.store.CatalogStore;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the new, empty key spaces of constrained tables into a group at allowed sites, before any
@@ -38,19 +44,45 @@ public final class AllowedSitePlacer {
   }
 
   /**
+   * Moves the key spaces of a transaction's {@code tables} that are not in {@code oldSpans}. Fails
+   * like {@link #placeKeySpaces}.
+   *
+   * @param publisher makes the allocator keep them there; null without the catalog's lock
+   */
+  public void placeUncommitted(
+      List<TableDescriptor> tables,
+      Catalog committed,
+      Set<Span> oldSpans,
+      @Nullable ConstraintPublisher publisher) {
+    List<KeySpacePlacement> placements = new ArrayList<>();
+    for (TableDescriptor table : tables) {
+      boolean createsGroup =
+          table.parentKey() == null && !committed.tables().containsKey(table.id());
+      placements.addAll(placeKeySpaces(table, span -> !oldSpans.contains(span), createsGroup));
+    }
+    if (publisher != null && !placements.isEmpty()) {
+      try {
+        Futures.await(publisher.addConstraints(placements));
+      } catch (MuroException e) {
+        throw CatalogStore.toNotApplied(e, "the allocator to record allowed sites");
+      }
+    }
+  }
+
+  /**
    * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 57P03 without a
    * reachable majority there, and with 55006 if the moves keep failing.
    *
    * @param createsGroup whether to create a group if none lies at the allowed sites
+   * @return the allowed sites of those key spaces, if the table has any
    */
-  public void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew, boolean createsGroup) {
-    List<SiteId> allowedSites =
-        TablePlacement.findEffective(catalog, table)
-            .map(TablePlacement::allowedSites)
-            .orElse(List.of());
-    if (allowedSites.isEmpty()) {
-      return;
+  List<KeySpacePlacement> placeKeySpaces(
+      TableDescriptor table, Predicate<Span> isNew, boolean createsGroup) {
+    TablePlacement placement = TablePlacement.findEffective(catalog, table).orElse(null);
+    if (placement == null || placement.allowedSites().isEmpty()) {
+      return List.of();
     }
+    List<SiteId> allowedSites = placement.allowedSites();
     Layout layout = context.directory().getLayout();
     List<Span> spans =
         Stream.concat(
@@ -68,6 +100,15 @@ public final class AllowedSitePlacer {
           "cannot move the new key spaces of table \"%s\" to its allowed sites"
               .formatted(table.name()));
     }
+    return table.listSpans().stream()
+        .filter(isNew)
+        .map(
+            span ->
+                new KeySpacePlacement(
+                    StorageKeys.getKeySpaceId(span.start()),
+                    placement.minCopyCount(),
+                    allowedSites))
+        .toList();
   }
 
   /**

@@ -200,7 +200,8 @@ public final class CatalogRecovery {
                     new BytesWriter()
                         .writeInt(findNextReservedKeySpace(chosen.catalog(), system) + skippedCount)
                         .toBytes()));
-    writes.putAll(JobAbortMarkers.createWrites(listAbortedJobKinds(newest, stored), plan.membership()));
+    writes.putAll(
+        JobAbortMarkers.createWrites(listAbortedJobKinds(newest, stored), plan.membership()));
     commands.add(OfflineGroupState.encodeCommit(writes, timestamp));
     return plan.withApplicationPart(
         commands,

@@ -1,6 +1,5 @@
 package dev.muro.server.membership;
 
-import java.util.function.BiFunction;
 import dev.muro.common.Disk;
 import dev.muro.net.netty.FileDisk;
 import dev.muro.net.operator.OperatorService;
@@ -17,6 +16,7 @@ import dev.muro.storage.WriteBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * A node's side of {@code cluster upgrade}, up to the adoption of the member record. Thread-safe.
@@ -31,8 +31,11 @@ final class UpgradeHandler {
   }
 
   void registerOperations(OperatorService operators) {
-    operators.register(MembershipProtocol.GET_HISTORY, query -> readEvidence((store, log) -> HistoryEvidence.readEvidence(store, log, query)));
-    operators.register(MembershipProtocol.GET_VOTERS, _ -> readEvidence(VoterEvidence::readEvidence));
+    operators.register(
+        MembershipProtocol.GET_HISTORY,
+        query -> readEvidence((store, log) -> HistoryEvidence.readEvidence(store, log, query)));
+    operators.register(
+        MembershipProtocol.GET_VOTERS, _ -> readEvidence(VoterEvidence::readEvidence));
     operators.register(
         MembershipProtocol.PREPARE_UPGRADE,
         _ -> {

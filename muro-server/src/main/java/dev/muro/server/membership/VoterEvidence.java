@@ -45,7 +45,9 @@ record VoterEvidence(
       configurations.put(
           replica.getGroupId(),
           new GroupConfiguration(
-              replica.getGroupId(), replica.metadata().index(), replica.metadata().configuration()));
+              replica.getGroupId(),
+              replica.metadata().index(),
+              replica.metadata().configuration()));
     }
     log.getLastPositions()
         .forEach(

@@ -1,6 +1,5 @@
 package dev.muro.server.membership;
 
-import dev.muro.storage.rocks.RocksStore;
 import static dev.muro.replica.GroupDescriptor.INITIAL_USER_GROUP;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.server.recovery.RecoveryService;
 import dev.muro.storage.Store;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.rocks.RocksStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +87,15 @@ class VoterEvidenceTest {
 
   private static GroupDescriptor createGroup(int... voters) {
     return new GroupDescriptor(
-        INITIAL_USER_GROUP, 1, List.of(Span.ALL), toNodeIds(voters), List.of(), List.of(), null, List.of(), false);
+        INITIAL_USER_GROUP,
+        1,
+        List.of(Span.ALL),
+        toNodeIds(voters),
+        List.of(),
+        List.of(),
+        null,
+        List.of(),
+        false);
   }
 
   private static List<NodeId> toNodeIds(int... values) {

@@ -9,9 +9,9 @@ import dev.muro.common.Membership;
 import dev.muro.jobs.JobAbortMarkers;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobState;
-import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +52,8 @@ class JobAbortMarkersTest {
     cluster.startStoppedNodes();
     cluster.getSimulation().runFor(Duration.ofSeconds(15));
 
-    List<JobRecord> jobs = cluster.await(cluster.submitTask(0, node -> node.getData().jobs().listJobs()));
+    List<JobRecord> jobs =
+        cluster.await(cluster.submitTask(0, node -> node.getData().jobs().listJobs()));
     assertThat(jobs)
         .filteredOn(job -> job.kind().equals(KIND))
         .extracting(JobRecord::state)

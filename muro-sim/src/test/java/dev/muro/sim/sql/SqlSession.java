@@ -121,7 +121,10 @@ final class SqlSession implements StatementContext {
         .close();
     CopySink sink =
         transaction.beginCopy(
-            engine.prepare(SqlParser.parseWithText(copy).getFirst(), List.of(), SearchPath.DEFAULT),
+            transaction
+                .prepareForOwnSchema(
+                    SqlParser.parseWithText(copy).getFirst(), List.of(), SearchPath.DEFAULT)
+                .orElseThrow(),
             session);
     LongStream.range(0, rowCount)
         .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}, id + 1));
