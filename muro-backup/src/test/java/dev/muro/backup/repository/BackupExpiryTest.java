@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -95,6 +98,41 @@ class BackupExpiryTest {
       assertThat(repository.verifyFiles()).isEqualTo(2);
       assertThat(directory.resolve(name).resolve("data").toFile().list()).hasSize(2);
       assertThat(directory.resolve(name).resolve("versions")).isEmptyDirectory();
+    }
+  }
+
+  /** A full S3 server refuses even an empty object, until others are deleted. */
+  @Test
+  @ExpectedFailure(bug = "expiry-needs-space-on-s3", message = "the location is full")
+  void expiryFreesALocationThatRefusesEveryNewObject() {
+    BackupRepository repository = createBackups("full");
+    long maxFileCount = listFiles().size();
+    AccessRunner quota =
+        new AccessRunner() {
+          @Override
+          public <T> T runAccess(BackupLocation location, Duration timeout, Supplier<T> access) {
+            List<Path> earlierFiles = listFiles();
+            T result = access.get();
+            if (listFiles().size() > maxFileCount) {
+              listFiles().stream()
+                  .filter(file -> !earlierFiles.contains(file))
+                  .forEach(file -> assertThat(file.toFile().delete()).isTrue());
+              throw new MuroException(SqlState.IO_ERROR, "the location is full");
+            }
+            return result;
+          }
+        };
+
+    new BackupRepository(getLocation("full"), quota).expireBackups(99, Set.of());
+
+    assertThat(repository.listSnapshots()).hasSize(1);
+  }
+
+  private List<Path> listFiles() {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(Files::isRegularFile).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
