@@ -21,8 +21,8 @@ import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -159,7 +159,9 @@ final class GlobalAllocator {
             dependencies.admin(),
             dependencies.store(),
             dependencies.rewriter(),
-            this::getConstrainedCatalog);
+            () ->
+                KeySpacePlacement.addAll(
+                    dependencies.catalog().get(), listUncommittedPlacements()));
     this.design = new DesignLoop(environment, dependencies);
     executor.start();
   }
@@ -321,7 +323,11 @@ final class GlobalAllocator {
         new ClusterState(
             topology.getSnapshot(),
             design.applyCapacities(costModel),
-            Families.of(getConstrainedCatalog(), policy.constraints(), design.expectsRewrite()),
+            Families.of(
+                dependencies.catalog().get(),
+                policy.constraints(),
+                design.expectsRewrite(),
+                listUncommittedPlacements()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,
@@ -421,11 +427,10 @@ final class GlobalAllocator {
             environment.loop());
   }
 
-  private Catalog getConstrainedCatalog() {
-    Catalog catalog = dependencies.catalog().get();
+  private List<KeySpacePlacement> listUncommittedPlacements() {
     return uncommittedConstraints == null || getNowSeconds() > uncommittedExpirySeconds
-        ? catalog
-        : uncommittedConstraints.addTo(catalog);
+        ? List.of()
+        : uncommittedConstraints.listPlacements(dependencies.catalog().get());
   }
 
   /** Starts no further steps. Steps in progress finish, and the successor resumes the moves. */

@@ -21,15 +21,13 @@ public record UncommittedConstraints(
   /** The allocator ignores a record that it has seen unchanged for this long. */
   public static final Duration LIFETIME = Duration.ofSeconds(60);
 
-  /** Returns {@code catalog} with the constraints of those key spaces that it has not allocated. */
-  public Catalog addTo(Catalog catalog) {
+  /** Returns the constraints of those key spaces that {@code catalog} has not allocated. */
+  public List<KeySpacePlacement> listPlacements(Catalog catalog) {
     Set<Span> usedSpans =
         catalog.selectUsedSpans(placements.stream().map(KeySpacePlacement::getSpan).toList());
-    return KeySpacePlacement.addAll(
-        catalog,
-        placements.stream()
-            .filter(placement -> placement.keySpaceId() >= catalog.nextKeySpaceId())
-            .filter(placement -> !usedSpans.contains(placement.getSpan()))
-            .toList());
+    return placements.stream()
+        .filter(placement -> placement.keySpaceId() >= catalog.nextKeySpaceId())
+        .filter(placement -> !usedSpans.contains(placement.getSpan()))
+        .toList();
   }
 }

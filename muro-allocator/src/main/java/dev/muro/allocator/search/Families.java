@@ -37,6 +37,12 @@ public final class Families {
   private final int nextKeySpaceId;
 
   /**
+   * They only forbid sites. To enforce them by a split would release the locks of their
+   * transaction, which can then fail.
+   */
+  private final List<KeySpacePlacement> uncommittedPlacements;
+
+  /**
    * Creates the index of {@code families}.
    *
    * @param constraints by key space
@@ -44,14 +50,16 @@ public final class Families {
    */
   public Families(
       List<Family> families, Map<Integer, PlacementConstraint> constraints, boolean rewriting) {
-    this(families, constraints, rewriting, Catalog.RESTORING_KEY_SPACE);
+    this(families, constraints, rewriting, Catalog.RESTORING_KEY_SPACE, List.of());
   }
 
   private Families(
       List<Family> families,
       Map<Integer, PlacementConstraint> constraints,
       boolean rewriting,
-      int nextKeySpaceId) {
+      int nextKeySpaceId,
+      List<KeySpacePlacement> uncommittedPlacements) {
+    this.uncommittedPlacements = uncommittedPlacements;
     this.nextKeySpaceId = nextKeySpaceId;
     this.constraints = constraints;
     this.rewriting = rewriting;
@@ -72,14 +80,15 @@ public final class Families {
    * have yet.
    */
   public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable) {
-    return of(catalog, constraintsByTable, false);
+    return of(catalog, constraintsByTable, false, List.of());
   }
 
   /** The same, where {@code expectsRewrite} if one is about to start. */
   public static Families of(
       Catalog catalog,
       Map<String, PlacementConstraint> constraintsByTable,
-      boolean expectsRewrite) {
+      boolean expectsRewrite,
+      List<KeySpacePlacement> uncommittedPlacements) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
     KeySpacePlacement.mapConstraints(PlacementConstraint.addAll(catalog, constraintsByTable))
         .forEach(
@@ -90,7 +99,12 @@ public final class Families {
     boolean rewriting =
         expectsRewrite
             || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
-    return new Families(catalog.listFamilies(), constraints, rewriting, catalog.nextKeySpaceId());
+    return new Families(
+        catalog.listFamilies(),
+        constraints,
+        rewriting,
+        catalog.nextKeySpaceId(),
+        uncommittedPlacements);
   }
 
   /**
@@ -140,7 +154,10 @@ public final class Families {
 
   /** Returns whether {@code site} may hold a copy of the normalized {@code spans}. */
   public boolean allowsSite(List<Span> spans, SiteId site) {
-    return listConstraints(spans).stream().allMatch(constraint -> constraint.allowsSite(site));
+    return listConstraints(spans).stream().allMatch(constraint -> constraint.allowsSite(site))
+        && uncommittedPlacements.stream()
+            .filter(placement -> !placement.allowedSites().contains(site))
+            .noneMatch(placement -> spans.stream().anyMatch(placement.getSpan()::overlaps));
   }
 
   /** Cuts the normalized {@code spans} by key space, and omits keys that belong to no table. */
