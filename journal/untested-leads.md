@@ -4,7 +4,7 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 
 | Area | Lead |
 |---|---|
-| Membership | `remove` beside `decommission`, and a removal that ends in a recovery's loss window. Once, `replace-key` during a partition left no majority for 40 s; six similar runs passed. |
+| Membership | Once, `replace-key` during a partition left no majority for 40 s; six similar runs passed. |
 | Extended promises | Slow disks, and changes of voters. After an abrupt slowdown to a round trip of 4.4 s, most writes failed for 28 s. |
 | Seen once, on saturated cores | A stale range aggregate took 25 s, against 0.4 s fresh. With 360,000 explicit locks and a heap of 400 MB, leaders kept changing. |
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. |

@@ -23,6 +23,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -359,13 +361,17 @@ class PlacementConstraintTest extends ClusterTestBase {
         "DROP TABLE cards", "REVOKE CREATE ON SCHEMA public FROM loader", "DROP USER loader");
   }
 
-  /** Leaves the transaction open. */
+  /** Leaves the transaction open. A smaller COPY would store no row before the commit. */
   private static void beginBulkLoad(Connection loader) throws Exception {
+    String rows =
+        IntStream.range(0, 10_000)
+            .mapToObj(id -> "%d\t1\t%s%01000d\n".formatted(id, CUSTOMER_NAME, id))
+            .collect(Collectors.joining());
     TestCluster.executeSql(loader, "BEGIN", "TRUNCATE customers CASCADE");
     loader
         .unwrap(PGConnection.class)
         .getCopyAPI()
-        .copyIn("COPY customers FROM STDIN", new StringReader("2\t1\t" + CUSTOMER_NAME + "\n"));
+        .copyIn("COPY customers FROM STDIN", new StringReader(rows));
   }
 
   private static String formatDumpedTable(String tableName, String text) {
