@@ -53,6 +53,9 @@ import java.util.function.Consumer;
  * clients see all or nothing. Each stage writes and clears with a schema version that only the
  * job's owner can obtain. The groups reject earlier versions from then on, so a delayed request of
  * an earlier stage or owner changes nothing.
+ *
+ * <p>The previous release can have started the job. Until the upgrade is finalized, it must be able
+ * to read what the job stores, and the groups do not fence a clearing.
  */
 record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** The changes that are merged in memory, unless a single round has more. */
@@ -68,14 +71,11 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /**
    * The first {@code fileCount} files of {@code snapshot}, and all changes up to {@code timestamp},
    * are written to the cluster {@code clusterId}. A recovery changes that, and may lose the rows.
+   * It is 0 in protocol version 8.
    */
   record Checkpoint(
       ManifestName snapshot, int fileCount, long timestamp, @AddedField long clusterId) {
     static final Codec<Checkpoint> CODEC = Codec.ofStored(Checkpoint.class);
-
-    static Checkpoint createInitial(ManifestName snapshot, long clusterId) {
-      return new Checkpoint(snapshot, 0, snapshot.timestamp(), clusterId);
-    }
   }
 
   @Override
@@ -154,13 +154,16 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       constraints =
           new RestoredConstraints(
               node.catalogs().getTopology(), repository, chain, request.timestamp());
-      Checkpoint start = saved.orElseGet(() -> claimCluster(job, chain.snapshot()));
-      if (start.clusterId() != node.getClusterId()) {
-        start = Checkpoint.createInitial(start.snapshot(), node.getClusterId());
+      if (constraints.hasSiteNames()) {
+        node.catalogs().getTopology().requireActiveVersion(9, "a backup of protocol version 9");
       }
+      Checkpoint start = chooseStart(saved.orElseGet(() -> claimCluster(job, chain.snapshot())));
       if (start.fileCount() == 0 && start.timestamp() == start.snapshot().timestamp()) {
-        // An emptied cluster still has its batches and the counters of its sequences.
-        clearAllRows(job);
+        // An emptied cluster still has its batches and the counters of its sequences. Without a
+        // fence, a former owner's clearing could remove the rows that its successor has written.
+        if (isUpgradeFinalized()) {
+          clearAllRows(job);
+        }
         job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, RestoreJob::deleteDatabaseKeys);
         new GroupPlacer(node)
             .createGroups(job, snapshot.groups(), constraints.listKeySpaceConstraints());
@@ -196,6 +199,24 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     installCatalog(job, constraints);
   }
 
+  private boolean isUpgradeFinalized() {
+    return node.catalogs().getTopology().isVersionActive(9);
+  }
+
+  private Checkpoint createInitialCheckpoint(ManifestName snapshot) {
+    return new Checkpoint(
+        snapshot, 0, snapshot.timestamp(), isUpgradeFinalized() ? node.getClusterId() : 0);
+  }
+
+  /** Returns {@code saved}, or an initial checkpoint if a recovery may have lost its rows. */
+  private Checkpoint chooseStart(Checkpoint saved) {
+    boolean isIntact =
+        isUpgradeFinalized()
+            ? saved.clusterId() == node.getClusterId()
+            : node.catalogs().getTopology().getMembership().predecessorIds().isEmpty();
+    return isIntact ? saved : createInitialCheckpoint(saved.snapshot());
+  }
+
   /** The allocator keeps the rows at the sites of {@code placements} until the restore ends. */
   private void enforceConstraints(JobContext job, List<KeySpacePlacement> placements) {
     if (!placements.isEmpty()) {
@@ -212,7 +233,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   private Checkpoint claimCluster(JobContext job, ManifestName snapshot) {
     releaseAbandonedReservations(job);
-    Checkpoint start = Checkpoint.createInitial(snapshot, node.getClusterId());
+    Checkpoint start = createInitialCheckpoint(snapshot);
     job.saveCheckpoint(
         Checkpoint.CODEC.encode(start),
         0,
@@ -321,7 +342,11 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   }
 
   private void clearAllRows(JobContext job) {
-    List<ClearedVersion> cleared = List.of(new ClearedVersion(clearSpans(job, List.of(Span.USER))));
+    long version = clearSpans(job, List.of(Span.USER));
+    if (!isUpgradeFinalized()) {
+      return;
+    }
+    List<ClearedVersion> cleared = List.of(new ClearedVersion(version));
     node.catalogs()
         .changeCatalogAndKeys(
             (stored, transaction) -> {
