@@ -60,6 +60,25 @@ class RefusalCauseTest {
     cluster.await(waiter);
   }
 
+  /** The lost messages stand for a new leader that is slow to answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {2600, 3100, 3300, 3500, 3700})
+  void lockWaiterOutlastsAFailoverThatEndsAtItsDeadline(int waitMillis) {
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
+    KvTransaction holder = beginLockHolder();
+    var waiter = startLockWaiter();
+    cluster.runFor(Duration.ofMillis(waitMillis));
+
+    cluster.getSimulation().getNode(HOME_LEADER).pause();
+    cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.TXN);
+    cluster.runFor(Duration.ofMillis(1200));
+    cluster.getNetwork().setMessageFilter((_, _, _, _) -> false);
+    cluster.runFor(Duration.ofSeconds(3));
+    holder.rollback();
+
+    cluster.await(waiter);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4200, 4400, 4600})
   void statementThatOutlastedAFailoverOutlastsAPlannedLeaderChange(int changeMillis) {

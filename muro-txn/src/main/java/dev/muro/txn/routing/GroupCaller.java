@@ -245,6 +245,9 @@ public final class GroupCaller {
     /** The last answer, if it was a wait and no attempt has failed since. */
     private Response.@Nullable Waiting lastWait;
 
+    /** The sender of the last wait, if that was an ordinary one at the known leader. */
+    private @Nullable NodeId holdingLeader;
+
     GroupCall(
         Request.ToGroup request,
         CallOptions options,
@@ -388,6 +391,7 @@ public final class GroupCaller {
           preferredCopy = null;
           failureCount = 0;
           lastWait = waiting;
+          holdingLeader = !waiting.stuck() && peer.equals(knownLeader) ? peer : null;
           heldNanos = node.getMonotonicNanos();
           if (waiting.stuck()) {
             waiting.awaitedGroups().forEach(GroupCaller.this::probeGroup);
@@ -572,7 +576,9 @@ public final class GroupCaller {
                   nowNanos - heldNanos,
                   deadlineNanos - nowNanos,
                   RetryPolicy.computeLeaderTimeoutNanos(options.unavailableNanos(), spentNanos),
-                  deadline.hasRefusedCall()),
+                  deadline.hasRefusedCall(),
+                  holdingLeader != null
+                      && (hasLeaderChanged() || !holdingLeader.equals(knownLeader))),
               deadline.getState(nowNanos),
               describeCluster());
       if (decision == RetryPolicy.Decision.MAJORITY_UNREACHABLE) {

@@ -54,13 +54,15 @@ final class RetryPolicy {
    * @param remainingNanos until its timeout, which is negative afterwards
    * @param leaderTimeoutNanos see {@link #computeLeaderTimeoutNanos}
    * @param followsRefusal whether its statement has continued after another call was refused
+   * @param hasNewLeader whether another node has replaced the leader of its last ordinary wait
    */
   record CallState(
       long stalledNanos,
       long leaderlessNanos,
       long remainingNanos,
       long leaderTimeoutNanos,
-      boolean followsRefusal) {}
+      boolean followsRefusal,
+      boolean hasNewLeader) {}
 
   /**
    * What the node knows about the call's group and the cluster.
@@ -125,7 +127,10 @@ final class RetryPolicy {
     boolean mayBePlanned =
         call.leaderlessNanos() >= call.stalledNanos()
             && cluster.longestOutageNanos() < FAILOVER_NANOS;
+    // A waiter's stall counts from the last answer, up to a hold before the fault. So an ordinary
+    // failover can use up FAILOVER_NANOS, and only its new leader tells it from an outage.
     return isDue
+            && !call.hasNewLeader()
             && stalledInTime
             && stalledNanos >= FAILOVER_NANOS
             && failingNanos >= (mayBePlanned ? MIN_TIMEOUT_NANOS : REDIRECTION_NANOS)

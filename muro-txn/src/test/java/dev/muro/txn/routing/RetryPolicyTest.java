@@ -57,6 +57,7 @@ class RetryPolicyTest {
                 nanos.applyAsLong(3),
                 nanos.applyAsLong(4),
                 MILLISECONDS.toNanos(1200),
+                false,
                 false),
             new StatementAge(nanos.applyAsLong(5), nanos.applyAsLong(6)),
             new RetryPolicy.ClusterState(
