@@ -51,6 +51,7 @@ All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in
 | With it, on four cores and with the quick compiler | 61001 on 5 × 1, 12 faults | 24 `CONNECTION_LOST` of batch audits, 1 `NO_RECOVERY` by those and a rewrite of 59 s, 1 [`LATE_REFUSAL`](refusal-after-long-lock-wait.md) |
 | At protocol version 9, on four cores beside other tests | 1 on 3 × 1: the three rounds of `FaultRoundTest`, and its last one once more | Passed |
 | 579a3534 | 30011 and 30013 on 5 × 1, 30012 on 3 × 2: one round of all faults | [30011 failed](memory-shortage-stalls-scans.md): 1 `CONNECTION_LOST`, 1 `NO_RECOVERY` |
+| With that fix, on four cores, at load averages of 60 to 78 | 30011 on 5 × 1 | Failed, from `kill-all` on: 12 `CONNECTION_LOST` of batch audits, 1 of a rewrite with its `NO_RECOVERY`, 2 `LATE_REFUSAL`. Not traced. |
 
 **The batch audits of seed 61001** had a median of 0.3 to 4 s in most intervals, and timed out in bursts. On idle cores, five concurrent audits of tables of that size take 1.3 to 2.4 s without blocks.
 A further run had `EXPLAIN ANALYZE` beside it and extra rows, so its verdict does not count. Its only slow audits, of 7 to 13 s, followed `kill-all`: five JVMs started on four cores, and all gateways sent
