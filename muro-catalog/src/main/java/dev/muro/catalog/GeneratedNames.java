@@ -28,6 +28,11 @@ public final class GeneratedNames {
             && TextFormat.truncateUtf8(storedName, MAX_NAME_BYTES).equals(identifier));
   }
 
+  /** Returns each identifier for which {@link #matchesIdentifier} holds with {@code storedName}. */
+  static List<String> listIdentifiers(String storedName) {
+    return List.of(storedName, TextFormat.truncateUtf8(storedName, MAX_NAME_BYTES));
+  }
+
   /** Shortens the longer of {@code table} and {@code columns} until the result fits. */
   private static String joinNames(String table, String columns, String suffix) {
     int availableBytes = MAX_NAME_BYTES - suffix.length() - (columns.isEmpty() ? 1 : 2);

@@ -12,6 +12,7 @@ import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.StoredNames;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -174,6 +175,22 @@ public final class Schemas {
             Stream.of(name),
             listCreatedNames(catalog).stream().map(schema -> StoredNames.join(schema, name)))
         .toList();
+  }
+
+  /** Returns the names for which {@code catalog} has a relation, a routine or a type. */
+  public static Set<String> collectStoredNames(Catalog catalog) {
+    Set<String> names = new HashSet<>();
+    streamMembers(catalog).forEach(member -> names.add(member.name()));
+    catalog.listObjects(RoutineDescriptor.class).forEach(routine -> names.add(routine.name()));
+    for (TableDescriptor table : catalog.tables().values()) {
+      table
+          .listStoredIndexes()
+          .forEach(index -> names.addAll(GeneratedNames.listIdentifiers(index.name())));
+      if (table.shadow() != null) {
+        names.add(table.shadow().table().name());
+      }
+    }
+    return names;
   }
 
   private static Stream<SecuredObject> streamMembers(Catalog catalog) {

@@ -100,3 +100,8 @@ INSERT INTO events (note) SELECT NULL FROM generate_series(1, 20000)
 ALTER TABLE events ADD COLUMN extra bigint DEFAULT nextval('cached')
 SELECT nextval('cached'), nextval('events_id_seq'), nextval('events_turn_seq')
 DROP TABLE events; DROP SEQUENCE cached
+# A temporary table cannot own a permanent sequence, which would end with its session.
+CREATE SEQUENCE lasting_numbers; CREATE TEMP TABLE passing_rows (id serial)
+ALTER SEQUENCE lasting_numbers OWNED BY passing_rows.id
+CREATE SEQUENCE other_numbers OWNED BY passing_rows.id
+DROP TABLE passing_rows; SELECT nextval('lasting_numbers'); DROP SEQUENCE lasting_numbers

@@ -2,6 +2,7 @@ package dev.muro.sql.binder.ddl;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -121,6 +122,12 @@ final class SequenceBinder {
       return null;
     }
     String tableName = QualifiedName.ofColumnOwner(ownedBy).name();
+    // The end of the table's session would drop a permanent sequence.
+    if (Schemas.isTemporary(catalog, tableName) != Schemas.isTemporary(catalog, old.name())) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "sequence must be in same schema as table it is linked to");
+    }
     return new SequenceDescriptor.Owner(
         tableName,
         catalog.getTable(tableName).getColumnIndex(ownedBy.getLast()),

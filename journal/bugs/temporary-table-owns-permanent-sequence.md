@@ -1,0 +1,7 @@
+# A temporary table could own a permanent sequence
+
+- **Found by:** the tester of clients.
+- **Symptom:** `OWNED BY` accepted a temporary table's column, so the end of its session would drop the sequence.
+- **Cause:** Nothing compared the two schemas.
+- **Fix:** 55000, as in PostgreSQL, if only one of them is temporary. An owner in another permanent schema stays accepted, since dumps of the last release can have one.
+- **Test:** `teller-sequences.sql`.
