@@ -6,4 +6,5 @@
 - **Fix:** `StringBodyValidator` binds the body unless `check_function_bodies` is off. A key of type `json` is refused. Stored routines and indexes stay, and such an index is dumped with a cast to `jsonb`.
 - **Stays:** Whether PostgreSQL accepts `SET id = id + 1` depends on its unspecified order of rows. It refuses a swap in every order, and Muro accepts it, as the SQL standard does.
   No refusal was tried: the released manual promises the check at the statement's end, and without `DEFERRABLE` a program that swaps keys would have no replacement.
-- **Test:** `ledger-dependencies.sql`, `LedgerSchemaTest.agreesOnRandomViolations`, and for stored indexes `JsonIndexTest` and `StoredJsonIndexTest`. `OpenDifferenceTest.invalidStatementIsRefused` is the expected failure.
+- **Also stays:** `decode` accepts base64 without its padding. The refusal of 55fdcdc2 was undone: a stored row with such a value in an index could be neither corrected nor deleted.
+- **Test:** `ledger-dependencies.sql`, `LedgerSchemaTest.agreesOnRandomViolations`, and for stored indexes `JsonIndexTest` and `StoredJsonIndexTest`. `OpenDifferenceTest` has the expected failures.

@@ -71,17 +71,11 @@ public final class InvalidIndexes {
   public static boolean mayDifferFromVersion8(Expression node) {
     return mayMatchBackReference(node)
         || (node instanceof Expression.Call call
-            && switch (call.signature()) {
-              case "^(numeric,numeric)", "pow(numeric,numeric)", "power(numeric,numeric)" ->
-                  !(call.arguments().get(1) instanceof Expression.Constant exponent
-                      && exponent.getValue() instanceof BigDecimal count
-                      && count.scale() <= 0
-                      && count.precision() - count.scale() < 10);
-              case "decode(text,text)" ->
-                  !(call.arguments().get(1) instanceof Expression.Constant format
-                      && !"base64".equalsIgnoreCase(String.valueOf(format.getValue())));
-              default -> false;
-            });
+            && call.signature().matches("(\\^|pow|power)\\(numeric,numeric\\)")
+            && !(call.arguments().get(1) instanceof Expression.Constant exponent
+                && exponent.getValue() instanceof BigDecimal count
+                && count.scale() <= 0
+                && count.precision() - count.scale() < 10));
   }
 
   /** Returns whether {@code node} applies a regular expression that may have a back reference. */

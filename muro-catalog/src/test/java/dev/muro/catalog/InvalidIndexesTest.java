@@ -11,23 +11,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class InvalidIndexesTest {
   @ParameterizedTest
-  @CsvSource({
-    "^, 0.5, true",
-    "power, 0.5, true",
-    "pow, 3000000000, true",
-    "power, 2, false",
-    "decode, BASE64, true",
-    "decode, hex, false"
-  })
+  @CsvSource({"^, 0.5, true", "power, 0.5, true", "pow, 3000000000, true", "power, 2, false"})
   void findsCallsWhoseResultsDifferFromVersion8(String name, String argument, boolean expected) {
-    SqlType type = name.equals("decode") ? SqlType.TEXT : SqlType.NUMERIC;
     ExpressionBuilder builder = new ExpressionBuilder((_, _) -> {});
     Expression call =
         builder.buildFunction(
             name,
             List.of(
-                new Expression.ColumnReference(0, type),
-                builder.cast(Expression.Constant.of(argument, SqlType.UNKNOWN), type)));
+                new Expression.ColumnReference(0, SqlType.NUMERIC),
+                builder.cast(Expression.Constant.of(argument, SqlType.UNKNOWN), SqlType.NUMERIC)));
 
     assertThat(InvalidIndexes.mayDifferFromVersion8(call)).isEqualTo(expected);
   }

@@ -88,6 +88,12 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "invalid-statements-are-accepted", message = ANSWER + "abcd")
+  void base64WithoutPaddingIsRefused() {
+    first.assertSameAnswer("SELECT encode(decode('YWJjZA', 'base64'), 'escape')");
+  }
+
+  @Test
   @ExpectedFailure(bug = "system-row-type-is-anonymous", message = ANSWER + "record")
   void rowOfASystemRelationHasItsType() {
     first.assertSameAnswer("SELECT pg_typeof(n)::text FROM pg_namespace n LIMIT 1");

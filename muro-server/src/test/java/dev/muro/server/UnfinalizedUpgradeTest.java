@@ -100,6 +100,8 @@ class UnfinalizedUpgradeTest {
           List.of(
               "CREATE PROCEDURE clear() LANGUAGE plpgsql AS 'BEGIN MERGE INTO payments USING (SELECT) s ON true WHEN MATCHED THEN DELETE; END'",
               "CREATE PROCEDURE declare_rate() LANGUAGE sql AS 'SELECT 1; CREATE DOMAIN rate AS int'",
+              "CREATE PROCEDURE round_term() LANGUAGE plpgsql AS 'DECLARE term interval day; BEGIN END'",
+              "CREATE PROCEDURE cast_term(term interval) LANGUAGE sql AS 'SELECT CAST(term AS interval day)'",
               "CREATE VIEW fields AS SELECT v.* FROM payments p, LATERAL (VALUES (p.*)) v",
               "CREATE FUNCTION get_due(p payments) RETURNS date RETURN (SELECT column1 FROM (VALUES ((p).*)) v)",
               "CREATE VIEW terms AS SELECT 1 FROM payments WHERE term::interval day > '0'",

@@ -6,7 +6,7 @@ SELECT regexp_match('a', 'a', 'g')
 SELECT format('%s|%5s|%-5s|%I|%L|%L|%1$s|%%', 1.50, true, 'é', 'A b', 'it''s', NULL), quote_ident('user'), quote_ident('a1'), quote_literal('a\b'), quote_nullable(NULL), quote_literal(1), initcap('hi THERE-x1y'), translate('abca', 'ab', 'x'), overlay('abcdef' placing 'XY' from 2 for 3), to_hex(-1), bit_length('é'), num_nulls(1, NULL)
 SELECT format('%s')
 SELECT encode('a\000\\', 'escape'), encode('abcd', 'base64'), decode('YWJjZA==', 'base64'), encode(sha256('a'), 'hex'), decode('0aFF', 'hex'), 2 BETWEEN SYMMETRIC 3 AND 1
-SELECT decode('YWJjZA', 'base64')
+SELECT decode('YWJjZA=', 'base64')
 SELECT decode('YQ==YWJj', 'base64'), decode('YWI=YQ==', 'base64')
 SELECT 10000 ^ 0.25, power(100.00, 0.9999999999), 0.001 ^ 0.333333333333
 SELECT x, exp(x), ln(x), log(x), log(2, x), power(x, 0.37), 1.05 ^ (x / 7) FROM unnest('{0.003,0.5,1,1.04,2.000,12.5,99}'::numeric[]) x

@@ -99,4 +99,8 @@ CREATE FUNCTION return_text() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 'x
 CREATE FUNCTION return_next_text() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN NEXT 'x'::text; EXCEPTION WHEN OTHERS THEN RETURN NEXT -1; END $$
 SELECT return_text()
 SELECT return_next_text()
+CREATE TYPE twins AS (a int, b int); CREATE FUNCTION return_twins(kind int) RETURNS twins LANGUAGE plpgsql AS $$ BEGIN IF kind = 0 THEN RETURN 5; END IF; RETURN ROW(5); EXCEPTION WHEN OTHERS THEN RETURN ROW(1, 2); END $$
+SELECT return_twins(0)
+SELECT return_twins(1)
+DROP FUNCTION return_twins; DROP TYPE twins
 DROP FUNCTION return_text; DROP FUNCTION return_next_text

@@ -379,7 +379,10 @@ final class Interpreter {
     EmbeddedStatement statement = routine.bindStatement(value, frame);
     Object result = evaluate(statement);
     SqlType type = statement.getBound().resultColumns().getFirst().type();
-    if (routine.descriptor.returnsSet()) {
+    boolean lacksRow =
+        routine.descriptor.getResultType().kind() == TypeKind.COMPOSITE
+            && type.kind() != TypeKind.COMPOSITE;
+    if (routine.descriptor.returnsSet() || (lacksRow && result != null)) {
       addConverted(result, type);
     } else {
       pendingReturn = () -> addConverted(result, type);

@@ -5,13 +5,15 @@ import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.IntervalField;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Finds the statements in routines that a node of protocol version 8 cannot parse. */
+/** Finds the statements and types in routines that a node of protocol version 8 cannot parse. */
 public final class Version9Statements {
   private static final List<List<String>> PREFIXES =
       Stream.of(
@@ -53,11 +55,23 @@ public final class Version9Statements {
       // No version can call this routine, which check_function_bodies = off has admitted.
       return false;
     }
-    return IntStream.range(0, tokens.size())
-        .filter(
-            index -> index == 0 || PRECEDING_TOKENS.stream().anyMatch(tokens.get(index - 1)::is))
-        .mapToObj(index -> tokens.subList(index, tokens.size()))
-        .anyMatch(statement -> PREFIXES.stream().anyMatch(prefix -> startsWith(statement, prefix)));
+    return IntStream.range(2, tokens.size() - 1)
+            .anyMatch(index -> isRestrictedInterval(tokens, index))
+        || IntStream.range(0, tokens.size())
+            .filter(
+                index ->
+                    index == 0 || PRECEDING_TOKENS.stream().anyMatch(tokens.get(index - 1)::is))
+            .mapToObj(index -> tokens.subList(index, tokens.size()))
+            .anyMatch(
+                statement -> PREFIXES.stream().anyMatch(prefix -> startsWith(statement, prefix)));
+  }
+
+  /** That version parses a type such as {@code interval day} only as the target of a literal. */
+  private static boolean isRestrictedInterval(List<Token> tokens, int index) {
+    return tokens.get(index).is("interval")
+        && Arrays.stream(IntervalField.values())
+            .anyMatch(field -> tokens.get(index + 1).is(field.getKeyword()))
+        && tokens.get(index - 2).kind() != Token.Kind.STRING;
   }
 
   private static boolean startsWith(List<Token> tokens, List<String> words) {

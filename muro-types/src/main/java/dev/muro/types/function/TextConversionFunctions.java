@@ -226,7 +226,7 @@ final class TextConversionFunctions {
       return switch (format.toLowerCase(Locale.ROOT)) {
         case "hex" -> TextFormat.parse("\\x" + text, SqlType.BYTEA, EvaluationContext.EMPTY);
         case "escape" -> TextFormat.parse(text, SqlType.BYTEA, EvaluationContext.EMPTY);
-        case "base64" -> decodeBase64(text.replaceAll("[ \t\r\n]", ""));
+        case "base64" -> decodeBase64(text.replaceAll("\\s", ""));
         default -> throw createError("unrecognized encoding: \"" + format + "\"");
       };
     } catch (IllegalArgumentException _) {
@@ -234,17 +234,20 @@ final class TextConversionFunctions {
     }
   }
 
-  /** As in PostgreSQL, each group after the first padded one has as few bytes as that one. */
+  /**
+   * As in PostgreSQL, each group after the first padded one has as few bytes as that one. The
+   * padding is optional, since stored indexes and checks have accepted rows without it.
+   */
   private static Bytes decodeBase64(String text) {
-    if (text.length() % 4 != 0) {
+    int paddingIndex = text.indexOf('=');
+    if (paddingIndex < 0) {
+      return Bytes.wrap(Base64.getDecoder().decode(text));
+    }
+    if (text.length() % 4 != 0 || paddingIndex % 4 < 2) {
       throw createError("invalid base64 end sequence");
     }
-    int paddingIndex = text.indexOf('=');
-    if (paddingIndex >= 0 && paddingIndex % 4 < 2) {
-      throw createError("unexpected \"=\" while decoding base64 sequence");
-    }
     byte[] decoded = Base64.getDecoder().decode(text.replace('=', 'A'));
-    int byteCount = paddingIndex < 0 ? decoded.length : paddingIndex / 4 * 3;
+    int byteCount = paddingIndex / 4 * 3;
     ByteArrayOutputStream result = new ByteArrayOutputStream();
     result.write(decoded, 0, byteCount);
     for (int offset = byteCount; offset < decoded.length; offset += 3) {
