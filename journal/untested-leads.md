@@ -10,4 +10,5 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. |
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
 | Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. Four rejoins on three nodes, beside restarts of up to both others, stopped writes for 1 to 19 s, including those restarts. |
+| Seen once, in SQL | A retained temporary type loses its comment. `'nosuch'::regproc` gives no error if no row evaluates it. A routine's `inet` keeps `/32` as a `name`. A `RETURN` body over a temporary table is dumped, and does not restore. `ALTER TABLE pg_temp.t OWNER TO` got a false 42501. |
 | Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |

@@ -4,21 +4,12 @@ import dev.muro.types.IntervalField;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expressions;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 
 /** Finds the types such as {@code interval day}, which protocol version 8 does not enforce. */
 public final class IntervalRestrictions {
-  private static final Pattern QUOTED_TEXT =
-      Pattern.compile("(?s)'[^']*+'|\"[^\"]*+\"|--[^\n]*+|/\\*.*?\\*/|(\\$\\w*+\\$).*?\\1");
-
-  /** That version parses such a type only as the target of a literal. */
-  private static final Pattern RESTRICTED_CAST =
-      Pattern.compile(
-          "(?i)[^'\\s]\\s*+(::|\\bAS\\s)\\s*+interval\\s++(year|month|day|hour|minute|second)\\b");
-
   private IntervalRestrictions() {}
 
-  /** Returns whether a definition in {@code catalog} has such a type. */
+  /** Returns whether a bound definition in {@code catalog} has such a type. */
   public static boolean areStoredIn(Catalog catalog) {
     boolean[] isFound = {false};
     UnaryOperator<SqlType> visitor =
@@ -40,10 +31,7 @@ public final class IntervalRestrictions {
             default -> object;
           };
     }
-    return isFound[0]
-        || Views.listDefinitions(catalog).stream()
-            .map(view -> QUOTED_TEXT.matcher(view.sql()).replaceAll("''"))
-            .anyMatch(text -> RESTRICTED_CAST.matcher(text).find());
+    return isFound[0];
   }
 
   private static boolean isRestricted(SqlType type) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.muro.server.membership.ClusterCreation;
 import dev.muro.server.membership.MembershipProtocol;
+import dev.muro.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -77,6 +78,25 @@ class UnfinalizedUpgradeTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "routine-statement-blocks-downgrade",
+      message = "Expecting code to raise a throwable")
+  void starOperandOfASelectListNeedsFinalizedUpgrade() throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 8);
+        Connection connection = cluster.connect(0)) {
+      executeSql(connection, "CREATE TABLE cards (id int)");
+
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(
+              () ->
+                  executeSql(
+                      connection,
+                      "CREATE VIEW blanks AS SELECT c.* IS NULL AS is_blank FROM cards c"))
+          .withMessageContaining("--finalize");
+    }
+  }
+
+  @Test
   void domainNeedsFinalizedUpgrade() throws Exception {
     try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 8);
         Connection connection = cluster.connect(0)) {
@@ -102,6 +122,7 @@ class UnfinalizedUpgradeTest {
               "CREATE PROCEDURE declare_rate() LANGUAGE sql AS 'SELECT 1; CREATE DOMAIN rate AS int'",
               "CREATE PROCEDURE round_term() LANGUAGE plpgsql AS 'DECLARE term interval day; BEGIN END'",
               "CREATE PROCEDURE cast_term(term interval) LANGUAGE sql AS 'SELECT CAST(term AS interval day)'",
+              "CREATE VIEW whole_days AS SELECT extract(day FROM interval '1 day 2 hours' day)",
               "CREATE VIEW fields AS SELECT v.* FROM payments p, LATERAL (VALUES (p.*)) v",
               "CREATE FUNCTION get_due(p payments) RETURNS date RETURN (SELECT column1 FROM (VALUES ((p).*)) v)",
               "CREATE VIEW terms AS SELECT 1 FROM payments WHERE term::interval day > '0'",

@@ -326,7 +326,7 @@ public final class CatalogStore {
     if (!topology.isVersionActive(9)
         && Version9Statements.areAdded(lockCatalog(transaction).catalog(), changed.catalog())) {
       topology.requireActiveVersion(
-          9, "MERGE, a domain's statement or SET SESSION AUTHORIZATION in a routine");
+          9, "a routine or view with MERGE, a restricted interval or other new syntax");
     }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);
