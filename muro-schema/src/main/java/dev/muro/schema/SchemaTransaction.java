@@ -17,6 +17,7 @@ import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
+import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -46,7 +47,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -135,18 +135,6 @@ public final class SchemaTransaction {
       }
     }
     return isLocked();
-  }
-
-  /** Returns whether the lock was yielded in a deadlock, and is not held again yet. */
-  public boolean isLockYielded() {
-    return lock != null && lock.isYielded();
-  }
-
-  /** Takes a yielded lock again. Fails with 40001 if {@code validator} rejects its catalog. */
-  public void reacquireLock(Predicate<StoredCatalog> validator) {
-    if (lock != null) {
-      lock.reacquireIfYielded(original, current.catalog(), validator);
-    }
   }
 
   /**
@@ -414,13 +402,12 @@ public final class SchemaTransaction {
    * Otherwise returns null, as it does without the lock, since the load needs the commit's version.
    */
   public @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
-    if (lock == null
+    if (!isLocked()
         || original.catalog().tables().containsKey(table.id())
         || !table.foreignKeys().isEmpty()
         || table.hasInferredParent()
         || current.catalog().movesOrphans(table)
-        || new DataChanges(store, transaction).hasRows(current.catalog(), table)
-        || !lock.forbidYield()) {
+        || new DataChanges(store, transaction).hasRows(current.catalog(), table)) {
       return null;
     }
     setCatalog(
@@ -463,17 +450,9 @@ public final class SchemaTransaction {
   /**
    * Fences the affected tables, commits the transaction, which must hold the lock, and starts to
    * delete dropped data. After a failure the caller must roll back.
-   *
-   * @param validator as in {@link #reacquireLock}
    */
-  public void commit(Predicate<StoredCatalog> validator) {
-    CatalogLock held = Objects.requireNonNull(lock, "a commit needs the catalog's lock");
-    if (!held.forbidYield()) {
-      reacquireLock(validator);
-      Catalog merged = held.mergeChanges(original, current.catalog(), validator);
-      original = held.getCommitted();
-      current = original.withCatalog(merged);
-    }
+  public void commit() {
+    Invariants.check(isLocked(), "schema changes were committed without the catalog's lock");
     Catalog before = original.catalog();
     Catalog after = current.catalog();
     usedSpans.removeAll(after.selectUsedSpans(usedSpans));

@@ -264,6 +264,11 @@ class UnlockedChangeTest extends ClusterTestBase {
           DROP TABLE cards | CREATE VIEW fees AS TABLE cards
           ALTER TABLE accounts DROP balance | CREATE VIEW fees AS TABLE accounts
           DROP ROLE visitor | CREATE ROLE visitor
+          GRANT SELECT ON cards TO auditor | DROP TABLE cards
+          GRANT SELECT ON loans TO auditor | CREATE TABLE loans ()
+          CREATE SCHEMA tenant | CREATE SCHEMA tenant
+          CREATE TABLE branch.cards () | CREATE SCHEMA branch
+          DROP FUNCTION get_fee | CREATE FUNCTION get_fee() RETURNS int RETURN 1
           DROP ROLE auditor | GRANT SELECT ON cards TO auditor
           CREATE TABLE t (); SELECT count(*) FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
           CREATE TEMP TABLE t (); SELECT FROM pg_tables WHERE tablename = 'cards' | DROP TABLE cards
@@ -279,6 +284,14 @@ class UnlockedChangeTest extends ClusterTestBase {
     executeSql("BEGIN", change, "COMMIT");
 
     assertThat(client.runRequest("COMMIT")).contains("error 40001");
+  }
+
+  @Test
+  void undoneCheckOfADomainIsValidatedAgainstNewTables() throws SQLException {
+    executeSql("CREATE DOMAIN fee AS int");
+
+    definitionsThatAnUndoneChangeHasShownAreValidated(
+        "ALTER DOMAIN fee ADD CHECK (VALUE < 3)", "CREATE TABLE loans AS SELECT 7::fee AS amount");
   }
 
   @Test
@@ -349,77 +362,40 @@ class UnlockedChangeTest extends ClusterTestBase {
         .contains("error 40001");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          false | SELECT FROM accounts FOR UPDATE | UPDATE accounts SET balance = 6
-          true | SELECT FROM accounts FOR UPDATE | UPDATE accounts SET balance = 6
-          false | UPDATE accounts SET balance = 6 | ALTER TABLE accounts ADD CHECK (balance > 0)
-          false | SELECT pg_advisory_xact_lock(2) | SELECT pg_advisory_xact_lock(2)
-          """)
-  void commitOfATemporaryTableAbortsNoMigrationThatWaitsForItsRow(
-      boolean isMigrationOlder, String lock, String wait) throws Exception {
-    try (SqlClient migration = cluster.connectClient(2)) {
-      commitBesideMigration(migration, isMigrationOlder, CREATE_REPORT + lock, wait);
-
-      assertSqlState("55P03", "SET lock_timeout = '100ms'; CREATE TABLE other ()");
-      assertThat(migration.runRequest("INSERT INTO loans VALUES (7); COMMIT"))
-          .doesNotContain("error ");
-    }
-    assertThat(runRequest("SELECT name || id FROM report")).contains("a1");
-    assertThat(executeSql("TABLE loans")).containsExactly("7");
-  }
-
   @Test
   @ExpectedFailure(bug = "temporary-commit-aborts-migration", message = "error 40001")
-  void secondMigrationDoesNotPassOneThatHasYielded() throws Exception {
-    try (SqlClient first = cluster.connectClient(2);
-        SqlClient second = cluster.connectClient(0)) {
-      second.runRequest("BEGIN; INSERT INTO uses VALUES (1)");
-      runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM accounts FOR UPDATE");
-      first.runRequest("BEGIN; CREATE TABLE loans (id int)");
-      CompletableFuture<String> firstResponse =
-          CompletableFuture.supplyAsync(
-              () -> first.runRequest("SELECT FROM accounts FOR UPDATE; COMMIT"));
-      CompletableFuture<String> secondResponse =
-          CompletableFuture.supplyAsync(() -> second.runRequest("TRUNCATE cards; COMMIT"));
-      awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted HAVING count(DISTINCT pid) = 2");
-
-      assertThat(client.runRequest("COMMIT") + firstResponse.join() + secondResponse.join())
-          .doesNotContain("error ");
-    }
-  }
-
-  @Test
-  void migrationThatHasYieldedDropsNothingThatATemporaryViewUses() throws Exception {
+  void commitOfATemporaryTableAbortsNoMigrationThatWaitsForItsRow() throws Exception {
+    runRequest("BEGIN;" + CREATE_REPORT + "SELECT FROM accounts FOR UPDATE");
     try (SqlClient migration = cluster.connectClient(2)) {
-      commitBesideMigration(
-          migration,
-          false,
-          "CREATE TEMP VIEW names AS TABLE cards; SELECT FROM accounts FOR UPDATE",
-          "SELECT FROM accounts FOR UPDATE");
+      migration.runRequest("BEGIN; CREATE TABLE loans (id int)");
+      CompletableFuture<String> response =
+          CompletableFuture.supplyAsync(
+              () -> migration.runRequest("SELECT FROM accounts FOR UPDATE; COMMIT"));
+      awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
 
-      assertThat(migration.runRequest("DROP TABLE cards; COMMIT")).contains("error 40001");
+      assertThat(client.runRequest("COMMIT") + response.join()).doesNotContain("error ");
     }
-    runRequest("TABLE names");
   }
 
-  /**
-   * Commits {@code changes} while {@code migration} has the catalog's lock and runs {@code wait}.
-   */
-  private void commitBesideMigration(
-      SqlClient migration, boolean isMigrationOlder, String changes, String wait) throws Exception {
-    migration.runRequest(isMigrationOlder ? "BEGIN; INSERT INTO uses VALUES (1)" : "BEGIN");
-    runRequest("BEGIN;" + changes);
-    migration.runRequest("CREATE TABLE loans (id int)");
-    CompletableFuture<String> response =
-        CompletableFuture.supplyAsync(() -> migration.runRequest(wait));
-    awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
+  /** Both new tables have the same key space, so the first must not run on after the deadlock. */
+  @Test
+  void deadlockedMigrationReadsNoRowOfTheOther() throws Exception {
+    runRequest("BEGIN; SELECT FROM accounts FOR UPDATE");
+    try (SqlClient migration = cluster.connectClient(2)) {
+      migration.runRequest("BEGIN; CREATE TABLE drafts (id int PRIMARY KEY)");
+      CompletableFuture<String> response =
+          CompletableFuture.supplyAsync(
+              () ->
+                  migration.runRequest(
+                      "DO $$ BEGIN PERFORM FROM accounts FOR UPDATE;"
+                          + " PERFORM pg_advisory_lock(id) FROM drafts; END $$"));
+      awaitRow("SELECT 1 FROM pg_locks WHERE NOT granted");
 
-    runRequest("COMMIT");
-    assertThat(response.join()).doesNotContain("error ");
+      runRequest("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (77); COMMIT");
+
+      assertThat(response.join()).contains("error 40001");
+      assertThat(executeSql("SELECT 1 FROM pg_locks WHERE objid = 77")).isEmpty();
+    }
   }
 
   private String runRequest(String sql) {

@@ -45,7 +45,7 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
             access.transaction(),
             schemaChanges.getBase().catalog(),
             schemaChanges.getSchema().catalog());
-        owner.catalog.getChanges().commitChanges();
+        schemaChanges.commit();
       } else if (transaction != null) {
         if (owner.isLocking()) {
           owner.analyticReads.addToReadSet(Duration.ZERO, CancellationScope::checkCancellation);

@@ -389,12 +389,12 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void confirmReads() {
-    awaitConfirmation(catalog.getChanges()::confirmReads);
+    awaitConfirmation(KvTransaction::confirmReads);
   }
 
   @Override
   public boolean tryConfirmReads() {
-    return catalog.getChanges().tryConfirmReads(transaction, CONFIRMATION_TIMEOUT);
+    return transaction == null || transaction.tryConfirmReads(CONFIRMATION_TIMEOUT).join();
   }
 
   @Override

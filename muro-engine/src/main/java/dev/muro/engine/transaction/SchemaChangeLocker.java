@@ -39,7 +39,6 @@ record SchemaChangeLocker(
     SchemaTransaction existing = owner.catalog.findChanges();
     if (existing != null && existing.isLocked()) {
       awaitLockHolders(existing.getSchema());
-      changes.reacquireLock();
       return existing;
     }
     changes.setTemporarySchema(() -> SearchPath.of(getEvaluation()).temporarySchema());

@@ -16,10 +16,8 @@ import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadMode;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -148,32 +146,6 @@ final class TransactionChanges {
   /** As {@link #lockCatalog}, when no statement follows. */
   void lockForCommit(KvTransaction transaction) {
     var _ = lockCatalog(transaction, Activity.ENDED);
-  }
-
-  /** Commits the changes, after {@link #lockForCommit}. */
-  void commitChanges() {
-    Objects.requireNonNull(catalog.findChanges()).commit(reads::areUnchangedIn);
-  }
-
-  /** Takes the catalog's lock again if a deadlock has made the transaction yield it. */
-  void reacquireLock() {
-    SchemaTransaction changes = catalog.findChanges();
-    if (changes != null) {
-      changes.reacquireLock(reads::areUnchangedIn);
-    }
-  }
-
-  /** As {@link KvTransaction#confirmReads}. Without its lock, others can use its key spaces. */
-  CompletableFuture<Void> confirmReads(KvTransaction transaction) {
-    reacquireLock();
-    return transaction.confirmReads();
-  }
-
-  /** As {@link KvTransaction#tryConfirmReads}. */
-  boolean tryConfirmReads(@Nullable KvTransaction transaction, Duration timeout) {
-    SchemaTransaction changes = catalog.findChanges();
-    return (changes == null || !changes.isLockYielded())
-        && (transaction == null || transaction.tryConfirmReads(timeout).join());
   }
 
   private SchemaTransaction lockCatalog(KvTransaction transaction, Activity activity) {
