@@ -63,7 +63,7 @@ class OutputLogTest {
   }
 
   private List<Object> resumeRows(List<Long> recorded, List<Long> repeated, boolean isOrdered) {
-    MemoryPool pool = new MemoryPool(new MemoryLedger(32 << 20), directory);
+    MemoryPool pool = new MemoryPool(new MemoryLedger(12 << 20), directory);
     try (OutputLog log = new OutputLog(pool, Set.of());
         MemoryAccount memory = new MemoryAccount(pool)) {
       createBatches(recorded).forEachRemaining(log::recordRows);
