@@ -124,7 +124,12 @@ final class SqlSession implements StatementContext {
             transaction
                 .prepareForOwnSchema(
                     SqlParser.parseWithText(copy).getFirst(), List.of(), SearchPath.DEFAULT)
-                .orElseThrow(),
+                .orElseGet(
+                    () ->
+                        engine.prepare(
+                            SqlParser.parseWithText(copy).getFirst(),
+                            List.of(),
+                            SearchPath.DEFAULT)),
             session);
     LongStream.range(0, rowCount)
         .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}, id + 1));
