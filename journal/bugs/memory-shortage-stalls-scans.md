@@ -21,6 +21,9 @@ Five nodes on four cores of a busy machine were restarted, and then got 15 batch
 | With the return to blocks | 15.0 and 13.6 s. In a third, traced run of 13.2 s, building all blocks took 1.3 s, and the row rounds read 1.8 GB. |
 | And with the deferral | 6.5 and 8.2 s |
 
+**The check can still fail.** With five nodes and all clients on four cores, audits still passed 20 s after `kill-all`. In a traced run, the wide table was then read in 11 rounds of rows instead of 292.
+The time went into building blocks with about a tenth of a core. A resumed rewrite wrote above the audits' timestamps, so [each built its own](check-misses-time-limits.md). That is a lack of CPU time.
+
 ## The rewriter's `NO_RECOVERY` in the same run
 
 The rewriter was not stuck. Its first call began 93 ms before the checker recorded the fault's end, so its success after 35 s did not count. Its second took 28 s, and ended 66 s after the fault.
