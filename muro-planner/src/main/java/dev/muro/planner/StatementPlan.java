@@ -134,9 +134,12 @@ public final class StatementPlan {
   private static ColumnLocks chooseColumnLocks(
       FunctionEffects effects, List<RowModifier> modifiers) {
     if (effects.hasLockingClause() || effects.sharesLocks()) {
-      return effects.sharesOnlyKeys()
-          ? new ColumnLocks(ColumnLocks.SharedScope.KEY_SHARE, Map.of())
-          : ColumnLocks.WHOLE_ROWS;
+      return new ColumnLocks(
+          effects.sharesOnlyKeys()
+              ? ColumnLocks.SharedScope.KEY_SHARE
+              : ColumnLocks.SharedScope.ROW,
+          Map.of(),
+          effects.keyLockedTableIds());
     }
     Map<Integer, Long> assignedFields = new TreeMap<>();
     for (RowModifier each : modifiers) {
@@ -145,7 +148,7 @@ public final class StatementPlan {
     }
     return modifiers.isEmpty()
         ? ColumnLocks.WHOLE_ROWS
-        : new ColumnLocks(ColumnLocks.SharedScope.PROJECTION, assignedFields);
+        : new ColumnLocks(ColumnLocks.SharedScope.PROJECTION, assignedFields, Set.of());
   }
 
   ColumnLocks getColumnLocks() {

@@ -88,6 +88,56 @@ class ReferencedKeyLockTest extends ClusterTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM wallets WHERE id = 1 FOR UPDATE",
+        "SELECT id FROM wallets WHERE id IN (1, 2) FOR UPDATE NOWAIT",
+        "SELECT id FROM wallets WHERE number = 7 FOR UPDATE",
+        "SELECT * FROM (SELECT id FROM wallets WHERE id = 1 FOR NO KEY UPDATE) w FOR UPDATE"
+      })
+  void forUpdateBlocksNewReferences(String lock) throws SQLException {
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(other, "BEGIN", lock);
+      executeSql("SET lock_timeout = '100ms'");
+      assertSqlState("55P03", "INSERT INTO cards VALUES (1, 1)");
+      executeSql("BEGIN");
+      assertSqlState("55P03", "INSERT INTO cards VALUES (1, 1)");
+      executeSql("ROLLBACK");
+      TestCluster.executeSql(other, "DELETE FROM wallets WHERE id = 1", "COMMIT");
+    }
+  }
+
+  @Test
+  void forUpdateWaitsForAnOpenReference() throws SQLException {
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(other, "BEGIN", "INSERT INTO cards VALUES (1, 1)");
+      executeSql("BEGIN");
+      assertSqlState("55P03", "SELECT FROM wallets WHERE id = 1 FOR UPDATE NOWAIT");
+      executeSql("ROLLBACK");
+      TestCluster.executeSql(other, "SELECT FROM wallets WHERE id = 1 FOR UPDATE", "COMMIT");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM wallets WHERE id = 1 FOR NO KEY UPDATE",
+        "SELECT * FROM wallets WHERE id = 1 FOR SHARE",
+        "SELECT * FROM wallets WHERE balance < 0 FOR UPDATE",
+        "WITH l AS (TABLE logins FOR UPDATE) UPDATE wallets SET balance = (SELECT count(*) FROM l) WHERE id = 1"
+      })
+  void otherLocksBlockNoReference(String lock) throws SQLException {
+    // The node then predicts the parent's key.
+    executeSql("INSERT INTO cards VALUES (1, 1)");
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(other, "BEGIN", lock);
+      executeSql("SET lock_timeout = '5s'", "INSERT INTO cards VALUES (2, 1)");
+      TestCluster.executeSql(other, "COMMIT");
+    }
+    assertThat(executeSql("SELECT count(*) FROM cards")).containsExactly("2");
+  }
+
   @Test
   void keyShareWaitsForARemovalOfItsKey() throws SQLException {
     executeSql("SET lock_timeout = '100ms'");

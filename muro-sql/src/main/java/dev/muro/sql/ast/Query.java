@@ -37,12 +37,14 @@ public record Query(
   /**
    * FOR UPDATE or FOR SHARE.
    *
+   * @param locksKey whether it is FOR UPDATE, as opposed to FOR NO KEY UPDATE
    * @param sharesKey whether it is FOR KEY SHARE
    * @param tables the names after OF; empty means every table in FROM
    * @param inherited the clause of an enclosing query, which applies to every table in FROM
    */
   public record Locking(
       boolean exclusive,
+      boolean locksKey,
       boolean sharesKey,
       List<String> tables,
       LockWaitPolicy waitPolicy,
@@ -53,12 +55,13 @@ public record Query(
         return inherited;
       }
       if (inherited == null) {
-        return new Locking(exclusive, sharesKey, List.of(), waitPolicy, null);
+        return new Locking(exclusive, locksKey, sharesKey, List.of(), waitPolicy, null);
       }
       boolean inheritsPolicy =
           waitPolicy == LockWaitPolicy.WAIT || inherited.waitPolicy == LockWaitPolicy.NOWAIT;
       return new Locking(
           exclusive || inherited.exclusive,
+          locksKey || inherited.locksKey,
           sharesKey && inherited.sharesKey,
           List.of(),
           inheritsPolicy ? inherited.waitPolicy : waitPolicy,
@@ -67,13 +70,13 @@ public record Query(
 
     /** Returns this clause below {@code outer}, a result of {@link #resolveFor}. */
     public Locking withInherited(Locking outer) {
-      return new Locking(exclusive, sharesKey, tables, waitPolicy, outer);
+      return new Locking(exclusive, locksKey, sharesKey, tables, waitPolicy, outer);
     }
 
     /** Returns this clause with a wait in place of SKIP LOCKED. */
     public Locking withoutSkipping() {
       return waitPolicy == LockWaitPolicy.SKIP_LOCKED
-          ? new Locking(exclusive, sharesKey, tables, LockWaitPolicy.WAIT, inherited)
+          ? new Locking(exclusive, locksKey, sharesKey, tables, LockWaitPolicy.WAIT, inherited)
           : this;
     }
   }

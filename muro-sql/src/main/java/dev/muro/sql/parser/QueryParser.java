@@ -130,7 +130,8 @@ final class QueryParser {
   }
 
   private Query.Locking parseLocking() {
-    boolean exclusive = tokens.accept("update") || tokens.accept("no", "key", "update");
+    boolean locksKey = tokens.accept("update");
+    boolean exclusive = locksKey || tokens.accept("no", "key", "update");
     boolean sharesKey = !exclusive && tokens.accept("key");
     if (!exclusive) {
       tokens.expect("share");
@@ -143,7 +144,7 @@ final class QueryParser {
     } else if (tokens.accept("skip", "locked")) {
       waitPolicy = LockWaitPolicy.SKIP_LOCKED;
     }
-    return new Query.Locking(exclusive, sharesKey, tables, waitPolicy, null);
+    return new Query.Locking(exclusive, locksKey, sharesKey, tables, waitPolicy, null);
   }
 
   private Query.Body parseUnion() {

@@ -21,6 +21,7 @@ import java.util.Set;
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param sharesOnlyKeys whether the statement has FOR KEY SHARE, and no FOR SHARE
  * @param hasLockingClause whether the statement itself has FOR UPDATE or FOR SHARE
+ * @param keyLockedTableIds the tables that it reads with FOR UPDATE, not FOR NO KEY UPDATE
  * @param acquiresAdvisoryLock whether the statement or a routine may acquire one
  * @param readsAfterLock whether a volatile routine may then read, which a snapshot cannot serve
  * @param readSpans the keys that routines may read
@@ -37,6 +38,7 @@ public record FunctionEffects(
     boolean sharesLocks,
     boolean sharesOnlyKeys,
     boolean hasLockingClause,
+    Set<Integer> keyLockedTableIds,
     boolean acquiresAdvisoryLock,
     boolean readsAfterLock,
     List<Span> readSpans,
@@ -44,8 +46,8 @@ public record FunctionEffects(
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
       new FunctionEffects(
-          false, false, false, Set.of(), false, false, false, false, false, false, false, List.of(),
-          List.of(), List.of());
+          false, false, false, Set.of(), false, false, false, false, false, Set.of(), false, false,
+          List.of(), List.of(), List.of());
 
   /** Returns whether a volatile routine may read the rows that the statement has written so far. */
   public boolean mayReadOwnWrites() {

@@ -15,6 +15,7 @@ import dev.muro.txn.protocol.KeyRange;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,13 @@ import org.jspecify.annotations.Nullable;
  * so a change of another column need not wait for it.
  *
  * @param assignedFields by table, a {@link FieldLock} mask of the columns that an UPDATE assigns
+ * @param keyLockedTableIds the tables whose exclusive scans take {@link FieldLock#WHOLE_WITH_KEY}
  */
-public record ColumnLocks(SharedScope sharedScope, Map<Integer, Long> assignedFields) {
-  public static final ColumnLocks WHOLE_ROWS = new ColumnLocks(SharedScope.ROW, Map.of());
-  public static final ColumnLocks PROJECTIONS = new ColumnLocks(SharedScope.PROJECTION, Map.of());
+public record ColumnLocks(
+    SharedScope sharedScope, Map<Integer, Long> assignedFields, Set<Integer> keyLockedTableIds) {
+  public static final ColumnLocks WHOLE_ROWS = new ColumnLocks(SharedScope.ROW, Map.of(), Set.of());
+  public static final ColumnLocks PROJECTIONS =
+      new ColumnLocks(SharedScope.PROJECTION, Map.of(), Set.of());
 
   /** What a shared lock covers. */
   public enum SharedScope {
@@ -55,6 +59,9 @@ public record ColumnLocks(SharedScope sharedScope, Map<Integer, Long> assignedFi
 
   private FieldLock selectFields(TableScan scan) {
     if (scan.forUpdate()) {
+      if (keyLockedTableIds.contains(scan.table().id())) {
+        return FieldLock.WHOLE_WITH_KEY;
+      }
       long assigned = assignedFields.getOrDefault(scan.table().id(), FieldLock.ALL_FIELDS);
       return new FieldLock(assigned, assigned);
     }

@@ -19,7 +19,8 @@ public record ExplicitLockReader(LockingReader source, boolean sharesLocks)
   public CompletableFuture<List<ReadResult>> read(
       List<ReadRequest> requests, boolean isExclusive, ReadMode mode, FieldLock fields) {
     return isExclusive
-        ? readForUpdate(requests)
+        ? source.read(
+            requests, true, ReadMode.EXPLICIT, fields.locksKey() ? fields : FieldLock.WHOLE)
         : source.read(requests, false, sharesLocks ? ReadMode.EXPLICIT : ReadMode.DEFAULT, fields);
   }
 

@@ -10,12 +10,19 @@ import java.util.BitSet;
  *     read, those that its writes will probably change. Its commit waits for the readers of others
  * @param awaitedFields those of {@code fields} for whose open writers a shared read waits. The
  *     commits of the other writers wait for the reader instead
+ * @param locksKey whether an explicit exclusive lock on a single key also excludes {@link
+ *     KvTransaction#lockPresence}
  */
-public record FieldLock(long fields, long awaitedFields) {
+public record FieldLock(long fields, long awaitedFields, boolean locksKey) {
   /** The mask that conflicts with any other, also with an empty one. */
   public static final long ALL_FIELDS = -1;
 
   public static final FieldLock WHOLE = new FieldLock(ALL_FIELDS, ALL_FIELDS);
+  public static final FieldLock WHOLE_WITH_KEY = new FieldLock(ALL_FIELDS, ALL_FIELDS, true);
+
+  public FieldLock(long fields, long awaitedFields) {
+    this(fields, awaitedFields, false);
+  }
 
   /** Returns the mask of the field at {@code index}. Distant fields share a bit. */
   public static long toMask(int index) {

@@ -540,7 +540,9 @@ final class LockingSession {
     boolean mayWait = !(round.mode() instanceof ReadMode.NoWait);
     List<Span> coveringSpans = readSet.chooseCoveringSpans(route.descriptor(), round.requests());
     FieldLock fields =
-        readSet.isNearlyFull() || !gateway.node().isVersionActive(9)
+        readSet.isNearlyFull()
+                || !gateway.node().isVersionActive(9)
+                || (round.fields().locksKey() && !takesExplicitLocks(round.mode()))
             ? FieldLock.WHOLE
             : round.fields();
     owner.getLockedGroups().add(group);

@@ -21,6 +21,16 @@ public record Lock(KeyRange range, LockMode mode, long fields) {
     return newFields == fields ? this : new Lock(range, mode, newFields);
   }
 
+  /**
+   * Returns this write lock in the mode that also excludes presence locks, if it is on one key. A
+   * span can contain many rows that its query rejects, so it keeps its mode.
+   */
+  public Lock excludePresence() {
+    return mode == LockMode.WRITE && range.end() == null
+        ? new Lock(range, LockMode.DELETE, fields)
+        : this;
+  }
+
   public static Lock ofStagedSpan(StagedSpan staged) {
     return new Lock(staged.toRange(), staged.hasDeletions() ? LockMode.DELETE : LockMode.WRITE);
   }

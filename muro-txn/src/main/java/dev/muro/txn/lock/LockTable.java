@@ -161,9 +161,16 @@ public final class LockTable {
     return heldLocks.countKeyLocks();
   }
 
-  /** Returns whether a holder waits for just {@code lock}, which is exclusive. */
+  /**
+   * Returns whether a holder waits for just {@code lock}, which is exclusive, or for its
+   * {@linkplain Lock#excludePresence stronger form}.
+   */
   public boolean hasQueue(Lock lock) {
-    return queuesByLock.containsKey(toQueueKey(lock));
+    if (queuesByLock.isEmpty()) {
+      return false;
+    }
+    Lock key = toQueueKey(lock);
+    return queuesByLock.containsKey(key) || queuesByLock.containsKey(key.excludePresence());
   }
 
   /** The writers of a key share a queue, whatever their fields. */

@@ -118,8 +118,14 @@ public sealed interface Command {
    * Records the explicit locks of one read, which later leaders of their keys restore.
    *
    * @param stamp that of the read
+   * @param locksKey whether its locks on single keys also exclude presence locks
    */
-  record HoldLocks(Contender contender, ReadStamp stamp, boolean isExclusive, List<KeyRange> ranges)
+  record HoldLocks(
+      Contender contender,
+      ReadStamp stamp,
+      boolean isExclusive,
+      List<KeyRange> ranges,
+      @AddedField boolean locksKey)
       implements Command {}
 
   /**

@@ -71,7 +71,8 @@ public final class StoredLocks {
       }
       if (!ranges.isEmpty()) {
         addLocks(
-            new Command.HoldLocks(locks.contender(), locks.stamp(), locks.isExclusive(), ranges),
+            new Command.HoldLocks(
+                locks.contender(), locks.stamp(), locks.isExclusive(), ranges, locks.locksKey()),
             batch);
       }
     }

@@ -175,6 +175,9 @@ public final class FromBinder {
     }
     TableDescriptor table = context.getNames().resolveTable(item.name());
     context.recordFromItem(item, alias, table);
+    if (lock != null && lock.locksKey()) {
+      context.getRoutineUsage().recordKeyLock(table.id());
+    }
     Source source =
         lock == null
             ? bindTable(table, alias, item.alias() == null, false, LockWaitPolicy.WAIT)

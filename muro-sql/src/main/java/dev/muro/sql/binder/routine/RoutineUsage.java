@@ -69,6 +69,7 @@ public final class RoutineUsage {
   private boolean sharesLocks;
   private boolean hasLockingClause;
   private boolean hasKeyShareClause;
+  private final Set<Integer> keyLockedTableIds = new HashSet<>(0);
   private boolean acquiresAdvisoryLock;
 
   /** Whether a volatile routine may read tables or the catalog. */
@@ -109,6 +110,10 @@ public final class RoutineUsage {
 
   public void recordTableLock() {
     sharesLocks = true;
+  }
+
+  public void recordKeyLock(int tableId) {
+    keyLockedTableIds.add(tableId);
   }
 
   public void recordKeyShareClause() {
@@ -321,6 +326,7 @@ public final class RoutineUsage {
             sharesLocks || hasKeyShareClause,
             hasKeyShareClause && !sharesLocks,
             hasLockingClause,
+            Set.copyOf(keyLockedTableIds),
             acquiresAdvisoryLock,
             acquiresAdvisoryLock && hasVolatileReads,
             List.copyOf(readSpans),

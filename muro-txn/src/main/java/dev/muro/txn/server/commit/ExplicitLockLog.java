@@ -104,7 +104,10 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
 
   private static List<Lock> listLocks(Command.HoldLocks held) {
     LockMode mode = held.isExclusive() ? LockMode.WRITE : LockMode.SHARED;
-    return held.ranges().stream().map(range -> new Lock(range, mode)).toList();
+    return held.ranges().stream()
+        .map(range -> new Lock(range, mode))
+        .map(lock -> held.locksKey() ? lock.excludePresence() : lock)
+        .toList();
   }
 
   @Override
@@ -120,14 +123,19 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
    * Logs the locks that {@code holder} has just taken for {@code request}, and sends {@code rows}.
    */
   void grantLocks(
-      Request.LockedRead request, Response.LockedRows rows, LockHolder holder, Call call) {
+      Request.LockedRead request,
+      boolean locksKey,
+      Response.LockedRows rows,
+      LockHolder holder,
+      Call call) {
     LoggedHolder logged = loggedHolders.computeIfAbsent(holder, _ -> new LoggedHolder());
     Command.HoldLocks held =
         new Command.HoldLocks(
             request.contender(),
             rows.stamp().withoutDependency(),
             request.mode().isExclusive(),
-            request.listRanges());
+            request.listRanges(),
+            locksKey);
     // Without disk space, the locks end with the term, and their gateway's next check fails.
     if (!logged.isExpiring && group.hasDiskSpace()) {
       if (!log.appendCommand(held)) {

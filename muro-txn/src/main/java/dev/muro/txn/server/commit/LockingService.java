@@ -78,10 +78,12 @@ public final class LockingService {
         requested.add(new Lock(range, LockMode.FILTERED, fields.fields()));
       }
     }
+    List<Lock> needed =
+        fields.locksKey() ? requested.stream().map(Lock::excludePresence).toList() : requested;
     waiter.acquireLocks(
         request.contender(),
         request.schemaVersion(),
-        requested,
+        needed,
         request.mode().isExclusive()
             && !group.node().isInSameSite(request.contender().id().gateway()),
         call,
@@ -94,7 +96,7 @@ public final class LockingService {
           }
         },
         holder -> {
-          locks.holdLocks(holder, requested);
+          locks.holdLocks(holder, needed);
           if (mode == LockMode.CHAINED) {
             ranges.forEach(range -> holder.addChainedKey(range.start()));
           }
@@ -106,7 +108,7 @@ public final class LockingService {
                           || (mode == LockMode.WRITE && group.node().isVersionActive(9)))
                       && requested.stream().anyMatch(locks::hasQueue));
           if (request.mode().isExplicit() && response instanceof Response.LockedRows rows) {
-            explicitLocks.grantLocks(request, rows, holder, call);
+            explicitLocks.grantLocks(request, fields.locksKey(), rows, holder, call);
           } else {
             call.sendReply(response);
           }
