@@ -220,31 +220,20 @@ class PlacementConstraintTest extends ClusterTestBase {
     return "CALL muro.run_batch('indirect', 'SELECT 2', '%s')".formatted(statement);
   }
 
-  @Test
-  void restoreKeepsTheConstraintOrReportsItsLoss(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreKeepsTheConstraintOrReportsItsLoss(boolean archivesLoads, @TempDir Path directory)
+      throws Exception {
     String location = "('" + directory.resolve("backup") + "')";
     executeSql(
         "CREATE TABLE markers (text text)",
         "UPDATE customers SET name = '%s'".formatted(CUSTOMER_NAME),
         // The backup's layout violates the constraint, which the paused allocator does not enforce.
         "CALL muro.set_constraint('markers', 3, 's0,s2,s3')");
-    try (Connection loader = cluster.connect(1)) {
-      // The snapshot has the rows of the first load, and the archive those of the second.
-      beginBulkLoad(loader);
-      executeSql("CALL muro.backup('%s', true)".formatted(directory.resolve("backup")));
-      TestCluster.executeSql(loader, "ROLLBACK");
-      beginBulkLoad(loader);
-      Instant loadTime = Instant.now();
-      try (BackupRepository repository =
-          new BackupRepository(
-              new BackupLocation(directory.resolve("backup").toString(), Map.of()))) {
-        while (repository.listChains().getFirst().getLast().getTime().isBefore(loadTime)) {
-          Thread.sleep(100);
-        }
-      }
-      executeSql(
-          "CALL muro.cancel_job(%s)"
-              .formatted(awaitRow("SELECT job_id FROM muro.jobs WHERE kind = 'archive'")));
+    if (archivesLoads) {
+      archiveUncommittedLoads(directory.resolve("backup"));
+    } else {
+      executeSql("CALL muro.backup" + location);
     }
 
     try (TestCluster target = new TestCluster(directory.resolve("same"), 4);
@@ -359,6 +348,26 @@ class PlacementConstraintTest extends ClusterTestBase {
         .containsExactly("4");
     executeSql(
         "DROP TABLE cards", "REVOKE CREATE ON SCHEMA public FROM loader", "DROP USER loader");
+  }
+
+  private void archiveUncommittedLoads(Path location) throws Exception {
+    try (Connection loader = cluster.connect(1)) {
+      // The snapshot has the rows of the first load, and the archive those of the second.
+      beginBulkLoad(loader);
+      executeSql("CALL muro.backup('%s', true)".formatted(location));
+      TestCluster.executeSql(loader, "ROLLBACK");
+      beginBulkLoad(loader);
+      Instant loadTime = Instant.now();
+      try (BackupRepository repository =
+          new BackupRepository(new BackupLocation(location.toString(), Map.of()))) {
+        while (repository.listChains().getFirst().getLast().getTime().isBefore(loadTime)) {
+          Thread.sleep(100);
+        }
+      }
+      executeSql(
+          "CALL muro.cancel_job(%s)"
+              .formatted(awaitRow("SELECT job_id FROM muro.jobs WHERE kind = 'archive'")));
+    }
   }
 
   /** Leaves the transaction open. A smaller COPY would store no row before the commit. */
