@@ -231,6 +231,38 @@ class EarlierDefinitionTest {
         .isEqualToNormalizingWhitespace("SELECT (g) AS i" + source);
   }
 
+  @Test
+  void storedViewKeepsTheRowAroundACompositeOutput() {
+    RowType pair = new RowType("pair", List.of(new RowType.Field("amount", SqlType.INT4)));
+    RoutineDescriptor function =
+        createFunction(
+            "get_pair",
+            "SELECT ROW(1)::pair",
+            new RoutineDescriptor.Column("result", pair.toSqlType()));
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "pairs",
+            "SELECT f, ((f).result).amount FROM get_pair(1) f",
+            List.of("f", "amount"),
+            List.of(new RowType("", List.of()).toSqlType(), SqlType.INT4),
+            List.of(function.getSignature()),
+            SearchPath.DEFAULT);
+    Catalog catalog =
+        Views.createView(
+            SchemaObjects.replaceObjects(
+                Catalog.EMPTY, _ -> false, List.of(new CompositeDescriptor(pair), function)),
+            view,
+            false);
+
+    BoundStatement query =
+        Binder.bind(SqlParser.parse("TABLE pairs").getFirst(), catalog, List.of(), List.of());
+
+    assertThat(query.resultColumns().getFirst().type().rowType())
+        .isNotNull()
+        .extracting(RowType::listFieldNames)
+        .isEqualTo(List.of("result"));
+  }
+
   private static String migrateBody(RoutineDescriptor function) {
     return ValuesStars.migrateRoutines(
             SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function)))
@@ -260,12 +292,17 @@ class EarlierDefinitionTest {
   }
 
   private static RoutineDescriptor createFunction(String name, String body) {
+    return createFunction(name, body, new RoutineDescriptor.Column("", SqlType.TEXT));
+  }
+
+  private static RoutineDescriptor createFunction(
+      String name, String body, RoutineDescriptor.Column result) {
     return new RoutineDescriptor(
         name,
         false,
         RoutineDescriptor.Language.SQL,
         List.of(new RoutineDescriptor.Parameter("size", SqlType.INT8, true, false, null, false)),
-        List.of(new RoutineDescriptor.Column("", SqlType.TEXT)),
+        List.of(result),
         false,
         Volatility.VOLATILE,
         false,

@@ -71,7 +71,8 @@ public final class AllowedSitePlacer {
 
   /**
    * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 57P03 without a
-   * reachable majority there, and with 55006 if the moves keep failing.
+   * reachable majority there, with 55000 if too few of those sites remain, and with 55006 if the
+   * moves keep failing.
    *
    * @param createsGroup whether to create a group if none lies at the allowed sites
    * @return the allowed sites of those key spaces, if the table has any
@@ -92,6 +93,7 @@ public final class AllowedSitePlacer {
             .toList();
     if (!spans.isEmpty()
         && !placeSpans(table, SpanSets.normalize(spans), allowedSites, createsGroup)) {
+      checkSiteCount(table, allowedSites);
       if (createsGroup && findTarget(layout, table, spans, allowedSites).isEmpty()) {
         throw createUnavailableError(table);
       }
@@ -109,6 +111,18 @@ public final class AllowedSitePlacer {
                     placement.minCopyCount(),
                     allowedSites))
         .toList();
+  }
+
+  /** A recovery can remove allowed sites, and no group may move to fewer than three nodes. */
+  private void checkSiteCount(TableDescriptor table, List<SiteId> allowedSites) {
+    long siteCount =
+        allowedSites.stream().filter(context.store().getTopology().getSites()::contains).count();
+    if (siteCount < TablePlacement.MIN_COPY_COUNT) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "new copies of table \"%s\" need %d allowed sites, and the cluster has %d of them; name others with muro.set_constraint"
+              .formatted(table.name(), TablePlacement.MIN_COPY_COUNT, siteCount));
+    }
   }
 
   /**

@@ -121,6 +121,28 @@ class LossWindowTest {
   }
 
   @Test
+  void indexNeedsReplacementOfARemovedAllowedSite() {
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, 1));
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    createTable("vault", 2, 3, 4);
+    cluster.runStatement(0, "CALL muro.set_constraint('vault', 3, 'r02,r03,r04')");
+    cluster.runStatement(0, "INSERT INTO vault VALUES (1)");
+    recoverWithout(4);
+    String creation = "CREATE INDEX ON vault ((id + 1))";
+
+    assertThatThrownBy(() -> cluster.runStatement(0, creation))
+        .hasMessageContaining("the cluster has 2 of them; name others with muro.set_constraint");
+
+    cluster.runStatement(0, "CALL muro.set_constraint('vault', 3, 'r01,r02,r03')");
+    cluster.runStatement(0, "CALL muro.resume_allocator()");
+    runForMillis(60_000);
+    cluster.runStatement(0, creation);
+    assertThat(cluster.getFirstNode().getCatalog().getTable("vault").indexes())
+        .extracting(IndexDescriptor::name)
+        .containsExactly("vault_pkey", "vault_expr_idx");
+  }
+
+  @Test
   void restoreStartsAgainAfterARecovery(@TempDir Path directory) {
     importBackup(directory);
     listNodes(3, 4, 5).forEach(cluster::crashNode);

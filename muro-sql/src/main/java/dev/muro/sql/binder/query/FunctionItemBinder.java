@@ -132,6 +132,10 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
         && context.getNames().requireType(type)) {
       return bindFields(item, alias, rows, rows.columns().getFirst(), rows.columns().getLast());
     }
+    List<String> names =
+        call.routine().resultColumns().stream()
+            .map(column -> column.name().isEmpty() ? alias.name() : column.name())
+            .toList();
     if (!call.routine().returnsFields()
         && type.kind() == TypeKind.COMPOSITE
         && !item.withOrdinality()) {
@@ -139,15 +143,10 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
           definition ->
               definition.recordCompositeColumn(
                   item, alias, call.routine().resultColumns().getFirst().name()));
+      // In such a view, the alias stands for a row with that one column.
+      return from.createSource(rows, alias, names);
     }
-    return nameColumns(
-        item,
-        alias,
-        rows,
-        call.routine().resultColumns().stream()
-            .map(column -> column.name().isEmpty() ? alias.name() : column.name())
-            .toList(),
-        type);
+    return nameColumns(item, alias, rows, names, type);
   }
 
   /**
