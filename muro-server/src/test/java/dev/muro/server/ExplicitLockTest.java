@@ -173,6 +173,19 @@ class ExplicitLockTest extends ClusterTestBase {
   }
 
   @Test
+  void newTriggerOrReferenceWithALockTimeoutFailsNoWriter() throws SQLException {
+    executeSql(
+        "CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'",
+        "SET lock_timeout = '100ms'");
+    executeOther("BEGIN", "DELETE FROM jobs WHERE id = 1");
+    assertSqlState(
+        "55P03",
+        "CREATE TRIGGER keep BEFORE UPDATE ON jobs FOR EACH ROW EXECUTE FUNCTION keep_row()");
+    assertSqlState("55P03", "CREATE TABLE runs (job_id int REFERENCES jobs)");
+    executeOther("COMMIT");
+  }
+
+  @Test
   void schemaChangeWithALockTimeoutWaitsForNeitherItselfNorOtherTables() throws SQLException {
     executeOther("CREATE TABLE logins (id int)", "BEGIN", "INSERT INTO logins VALUES (1)");
     executeSql(

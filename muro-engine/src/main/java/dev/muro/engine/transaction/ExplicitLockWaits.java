@@ -2,6 +2,8 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.Triggers;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The waits that keep the holders of LOCK, FOR UPDATE and FOR SHARE from a needless 40001. */
 final class ExplicitLockWaits {
@@ -45,8 +48,9 @@ final class ExplicitLockWaits {
     }
     awaitHolders(transaction, catalog, predicted);
     Duration lockTimeout = CancellationScope.getLockTimeout();
-    List<Span> spans = listReplacedSpans(catalog, predicted);
-    if (lockTimeout.isPositive() && !spans.isEmpty()) {
+    List<Span> spans =
+        lockTimeout.isPositive() ? listConflictingSpans(catalog, predicted) : List.of();
+    if (!spans.isEmpty()) {
       services.rewrites().getOpenWriters().awaitWriters(spans, transaction, lockTimeout);
     }
   }
@@ -63,6 +67,35 @@ final class ExplicitLockWaits {
     if (!scans.isEmpty()) {
       Futures.await(transaction.lockSpans(scans, true, ReadMode.EXCLUSION));
     }
+  }
+
+  /** Adds the tables that get other triggers or a new reference, which fails their writers too. */
+  private static List<Span> listConflictingSpans(Catalog before, Catalog after) {
+    Stream<TableDescriptor> triggerTables =
+        before.tables().values().stream()
+            .filter(
+                table ->
+                    !Triggers.listTriggers(before, table.name())
+                        .equals(Triggers.listTriggers(after, table.name())));
+    Stream<TableDescriptor> targets =
+        after.tables().values().stream()
+            .flatMap(
+                table ->
+                    table.foreignKeys().stream()
+                        .filter(
+                            key ->
+                                before.findTable(table.name()).stream()
+                                    .noneMatch(
+                                        old -> old.listConstraintNames().contains(key.name()))))
+            .flatMap(key -> Stream.ofNullable(before.tables().get(key.referencedTableId())));
+    return Stream.concat(
+            listReplacedSpans(before, after).stream(),
+            Stream.concat(
+                    before.objects().equals(after.objects()) ? Stream.empty() : triggerTables,
+                    targets)
+                .filter(table -> !Schemas.isTemporary(before, table.name()))
+                .flatMap(table -> table.listSpans().stream()))
+        .toList();
   }
 
   private static List<Span> listReplacedSpans(Catalog before, Catalog after) {

@@ -253,7 +253,7 @@ public final class OpenTransactions {
         long sinceNanos = Objects.requireNonNullElse(entry.outdatedNanos, nowNanos);
         entry.outdatedNanos = sinceNanos;
         if (nowNanos - sinceNanos >= timeout.toNanos()) {
-          transaction.abandonLocks("it has outlasted the wait of an online schema change");
+          transaction.abandonLocks(spans, "it has outlasted the wait of an online schema change");
         }
       }
     }

@@ -171,17 +171,24 @@ class BlockedWorkTest {
     cluster.getSimulation().runUntil(analyze::isDone, Duration.ofSeconds(5));
   }
 
-  @Test
-  void indexBuildOutlastsAnIdleWriter() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"UPDATE notes SET body = 'b' WHERE id = 1", "INSERT INTO notes VALUES (2, 'b')"})
+  void indexBuildOutlastsAnIdleWriter(String write) {
     cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
-    EngineTransaction writer =
-        cluster.await(beginWriter(1, "UPDATE notes SET body = 'b' WHERE id = 1", 0));
+    cluster.runStatement(
+        0,
+        "CREATE FUNCTION get_fee() RETURNS int LANGUAGE plpgsql AS 'DECLARE notes int := 1; BEGIN RETURN notes; END'");
+    EngineTransaction writer = cluster.await(beginWriter(1, write, 0));
+    EngineTransaction unrelatedHolder =
+        cluster.await(beginWriter(2, "SELECT get_fee() FROM loads WHERE id = 1 FOR UPDATE", 0));
 
     CompletableFuture<?> build = submitStatement("CREATE INDEX ON notes (body)");
 
     cluster.getSimulation().runUntil(build::isDone, TIMEOUT);
     cluster.await(build);
     assertFails(SqlState.SERIALIZATION_FAILURE, submitCommit(1, writer));
+    cluster.await(submitCommit(2, unrelatedHolder));
     assertThat(cluster.runStatement(0, "SELECT id FROM notes WHERE id = 1 AND body = 'a'").rows())
         .hasSize(1);
   }

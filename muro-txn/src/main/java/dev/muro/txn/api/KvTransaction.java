@@ -299,10 +299,11 @@ public interface KvTransaction extends LockingReader {
   default void releaseLocks(BooleanSupplier isDeadlocked) {}
 
   /**
-   * Gives up all locks, as after a wound, unless a read or the commit is running. If some are
-   * explicit, the transaction fails with 40001 and {@code reason}. Thread-safe.
+   * Gives up all locks, as after a wound, if the transaction has used a key of {@code spans}, and
+   * neither a read nor the commit is running. If some are explicit, the transaction fails with
+   * 40001 and {@code reason}. Thread-safe.
    */
-  default void abandonLocks(String reason) {}
+  default void abandonLocks(List<Span> spans, String reason) {}
 
   /** Returns whether a savepoint is open. */
   default boolean hasSavepoint() {

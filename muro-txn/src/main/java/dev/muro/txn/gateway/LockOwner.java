@@ -2,14 +2,17 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
+import dev.muro.common.Span;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
 import java.util.ArrayList;
@@ -26,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class LockOwner {
   private final GatewayContext gateway;
   private final Set<GroupId> lockedGroups = new LinkedHashSet<>();
+
+  /** The key spaces of the writes that {@link #tryLockPart} has locked without a read. */
+  private final Set<Span> reservedKeySpaces = new LinkedHashSet<>(0);
+
   private volatile long schemaVersion;
   private volatile long priority;
   private volatile long lockTimeoutNanos = Contender.NO_TIMEOUT;
@@ -130,11 +137,31 @@ final class LockOwner {
         Timeouts.IDLE_HOLDER_NANOS, "it was idle while a leader needed the memory of its locks");
   }
 
+  /** Implements {@link Transaction#abandonLocks} for the transaction of {@code session}. */
+  void abandonLocks(List<Span> spans, LockingSession session, boolean hasEnded, String reason) {
+    if (!hasEnded
+        && deadlocks.isIdleFor(0)
+        && (spans.stream().anyMatch(span -> reservedKeySpaces.stream().anyMatch(span::overlaps))
+            || session.hasReadIn(spans).getNow(false))) {
+      releaseIdleLocks(0, reason);
+    }
+  }
+
+  private void recordKeySpaces(List<Write> writes) {
+    Span keySpace = null;
+    for (Write write : writes) {
+      if (keySpace == null || !keySpace.contains(write.key())) {
+        keySpace = PackedWrites.getKeySpace(write.key());
+        reservedKeySpaces.add(keySpace);
+      }
+    }
+  }
+
   /**
    * Gives up all locks if the transaction has been idle for {@code idleNanos}. Its next check of
    * explicit ones then fails with {@code reason}.
    */
-  void releaseIdleLocks(long idleNanos, String reason) {
+  private void releaseIdleLocks(long idleNanos, String reason) {
     if (deadlocks.isIdleFor(idleNanos)) {
       if (!explicitLocks.isEmpty()) {
         var _ = explicitLocks.recordLoss(reason);
@@ -202,6 +229,7 @@ final class LockOwner {
       long readTimestamp,
       BooleanSupplier cancelled,
       Consumer<Response.Admitted> admissionListener) {
+    recordKeySpaces(whole.writes());
     return lockPart(whole, readTimestamp, cancelled, admissionListener)
         .thenApply(_ -> true)
         .exceptionallyCompose(

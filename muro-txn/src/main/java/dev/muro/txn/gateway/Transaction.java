@@ -120,8 +120,8 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public void abandonLocks(String reason) {
-    gateway.node().execute(() -> owner.releaseIdleLocks(ended.get() ? Long.MAX_VALUE : 0, reason));
+  public void abandonLocks(List<Span> spans, String reason) {
+    gateway.node().execute(() -> owner.abandonLocks(spans, session, ended.get(), reason));
   }
 
   CompletableFuture<List<ReadResult>> startRead(ReadRound read, @Nullable HiddenWrites hidden) {
