@@ -15,6 +15,7 @@ import dev.muro.net.Service;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
@@ -219,6 +220,35 @@ class BlockedWorkTest {
     cluster.await(second);
     reads.forEach(cluster::await);
     assertThat(commit.isCompletedExceptionally()).isEqualTo(isFirstAborted);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "abandoned-fence-blocks-readers", message = "the read has ended")
+  void lateFenceKeepsNoReaderBehindAnOpenMigration() {
+    cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
+    cluster.await(beginWriter(0, "CREATE TABLE other (id int)", 0));
+    // The step that a migration still takes after it has lost the catalog's lock.
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node -> {
+              node.getData()
+                  .rewrites()
+                  .fenceBeforeCommit(
+                      node.getCatalog().getTable("notes").listSpans(),
+                      node.getCatalog().version() + 1,
+                      node.getData().client().begin(KvClient.ANY_SCHEMA_VERSION, null));
+              return true;
+            }));
+
+    CompletableFuture<?> read =
+        cluster.submitTask(
+            2,
+            node -> SqlSession.runTransaction(node, true, "SELECT body FROM notes WHERE id = 1"));
+    cluster.getSimulation().runFor(TIMEOUT);
+
+    assertThat(read.isDone()).as("the read has ended").isTrue();
+    cluster.await(read);
   }
 
   /** Leaves a transaction open after {@code sql} and a COPY of {@code rowCount} rows to "loads". */
