@@ -39,8 +39,7 @@ final class CatalogLock {
   StoredCatalog acquireLock(boolean isForCommit) {
     AtomicReference<@Nullable StoredCatalog> result = new AtomicReference<>();
     RevocableReads granted =
-        transaction.runRevocableReads(
-            () -> result.set(store.lockCatalog(transaction, mode)), false);
+        transaction.runRevocableReads(() -> result.set(store.lockCatalog(transaction, mode)));
     StoredCatalog locked = requireNonNull(result.get());
     if (!isForCommit && store.hasAbandonedFence(locked)) {
       // The requests that it rejects would wait for as long as this transaction has the lock.

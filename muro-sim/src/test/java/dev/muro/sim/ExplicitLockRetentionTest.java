@@ -74,7 +74,7 @@ class ExplicitLockRetentionTest {
   @Test
   void waitForARevokedLockIsNoDeadlock() {
     RevocableReads firstLock =
-        holder.runRevocableReads(() -> cluster.await(lockAccount(holder, HOME_ACCOUNT)), false);
+        holder.runRevocableReads(() -> cluster.await(lockAccount(holder, HOME_ACCOUNT)));
     CompletableFuture<?> waiter = lockAccount(older, HOME_ACCOUNT);
     cluster.runFor(Duration.ofSeconds(1));
 

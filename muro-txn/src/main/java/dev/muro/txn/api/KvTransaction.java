@@ -310,12 +310,8 @@ public interface KvTransaction extends LockingReader {
     return false;
   }
 
-  /**
-   * Runs {@code reads}, which block, so that they can be revoked.
-   *
-   * @param requestsYield whether a deadlock first makes them ask their blockers to yield
-   */
-  default RevocableReads runRevocableReads(Runnable reads, boolean requestsYield) {
+  /** Runs {@code reads}, which block, so that they can be revoked. */
+  default RevocableReads runRevocableReads(Runnable reads) {
     throw new UnsupportedOperationException("the transaction " + this + " cannot revoke reads");
   }
 

@@ -8,17 +8,6 @@ import java.util.List;
  * answers for whatever depends on them.
  */
 public interface RevocableReads {
-  /** What has become of the locks. */
-  enum Status {
-    HELD,
-    /** They were revoked to end a deadlock. */
-    YIELDED,
-    /** They were revoked, or released with the locks of an earlier savepoint. */
-    RELEASED
-  }
-
-  Status getStatus();
-
   /** Releases the locks. Idempotent. */
   void revoke();
 
@@ -29,10 +18,4 @@ public interface RevocableReads {
    * @return false, with all locks retained, if the commit may still send a key of {@code spans}
    */
   boolean tryRevokeWith(List<Span> spans);
-
-  /**
-   * Sets whether a deadlock that waits for explicit locks in the group of these reads revokes them
-   * instead of aborting a transaction. Only the transaction's latest revocable reads can yield.
-   */
-  void setYieldable(boolean isYieldable);
 }

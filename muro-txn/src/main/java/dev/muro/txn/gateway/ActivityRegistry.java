@@ -88,13 +88,6 @@ final class ActivityRegistry {
     }
   }
 
-  void yieldLocks(Request.YieldLocks request) {
-    RunningTransaction running = runningTransactions.get(request.holder());
-    if (running != null) {
-      running.deadlocks().handleYieldRequest(request.group());
-    }
-  }
-
   void reclaimLocks(TransactionId holder) {
     RunningTransaction running = runningTransactions.get(holder);
     if (running != null) {

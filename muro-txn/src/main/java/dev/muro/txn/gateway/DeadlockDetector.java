@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One transaction's part in finding the deadlocks that no wound ends. In each, an older transaction
  * waits for explicit locks. Their holder then sends a probe along the waits that leaders have
- * reported, and gives up if it returns, unless a yieldable lock can end the deadlock. Confined to
- * the node loop.
+ * reported, and gives up if it returns. Confined to the node loop.
  */
 final class DeadlockDetector {
   /**
@@ -32,9 +31,6 @@ final class DeadlockDetector {
   /** The probes of one victim pass at most this often, which bounds branches and other cycles. */
   private static final long PROBE_INTERVAL_NANOS = Timeouts.HOLD_NANOS / 2;
 
-  /** How long the blockers have to yield. Reports of their locks can outlast those. */
-  private static final long YIELD_TIMEOUT_NANOS = 4 * REPORT_NANOS;
-
   private record Wait(GroupId group, long reportedNanos) {}
 
   private final NodeServices node;
@@ -42,23 +38,18 @@ final class DeadlockDetector {
   /** The older transactions that wait for this one. */
   private final Map<TransactionId, Wait> olderWaiters = new LinkedHashMap<>(0);
 
-  /** The transactions that the running operation waits for. */
-  private final Map<TransactionId, Wait> blockers = new LinkedHashMap<>(0);
+  /**
+   * The transactions that the running operation waits for, with the times of their last reports.
+   */
+  private final Map<TransactionId, Long> blockers = new LinkedHashMap<>(0);
 
   /** When the last probe of each victim was forwarded. */
   private final Map<TransactionId, Long> probeNanos = new LinkedHashMap<>(0);
 
   private long blocksUntilNanos = Long.MIN_VALUE;
-  private @Nullable GroupId lastWaiterGroup;
 
   /** Until then, a report can be of a wait for a lock that has been released. */
   private long ignoresWaitersUntilNanos = Long.MIN_VALUE;
-
-  private volatile @Nullable RevocableLocks revocableLocks;
-  private volatile boolean requestsYield;
-
-  /** When the running operation first asked each blocker to yield. */
-  private final Map<TransactionId, Long> yieldRequestNanos = new LinkedHashMap<>(0);
 
   private long operationStartNanos;
   private @Nullable CompletableFuture<?> operation;
@@ -78,70 +69,6 @@ final class DeadlockDetector {
     operation = result;
     operationStartNanos = node.getMonotonicNanos();
     blockers.clear();
-    yieldRequestNanos.clear();
-  }
-
-  /** Sets the transaction's latest revocable locks, which alone can yield. Thread-safe. */
-  void setRevocableLocks(RevocableLocks locks) {
-    revocableLocks = locks;
-  }
-
-  /** Sets whether a deadlocked operation first asks its blockers to yield. Thread-safe. */
-  void setRequestsYield(boolean isEnabled) {
-    requestsYield = isEnabled;
-  }
-
-  /**
-   * Records the release of the savepoints {@code firstNumber} to {@code lastNumber}. Thread-safe.
-   */
-  void recordSavepointRelease(long firstNumber, long lastNumber) {
-    RevocableLocks locks = revocableLocks;
-    if (locks != null) {
-      locks.recordRelease(firstNumber, lastNumber);
-    }
-  }
-
-  void handleYieldRequest(GroupId group) {
-    var _ = isWaiting() && tryYieldIn(group);
-  }
-
-  /** Revokes the yieldable locks if the last reported waiter is in their group. */
-  boolean tryYieldToWaiter() {
-    GroupId group = lastWaiterGroup;
-    return group != null && tryYieldIn(group);
-  }
-
-  private boolean tryYieldIn(GroupId group) {
-    RevocableLocks locks = revocableLocks;
-    if (locks == null || !locks.tryYieldIn(group)) {
-      return false;
-    }
-    recordRelease();
-    blocksUntilNanos = Long.MIN_VALUE;
-    return true;
-  }
-
-  /** Ends a deadlock in which an older transaction waits for {@code self} in {@code group}. */
-  private void resolveDeadlock(GroupId group, TransactionId self) {
-    if (!tryYieldIn(group) && !(requestsYield && tryRequestYield())) {
-      deadlockListener.accept(group, self);
-    }
-  }
-
-  /** Asks the blockers to yield. Returns false if none has any time left for that. */
-  private boolean tryRequestYield() {
-    long nowNanos = node.getMonotonicNanos();
-    boolean isRequested = false;
-    for (Map.Entry<TransactionId, Wait> blocker : List.copyOf(blockers.entrySet())) {
-      TransactionId holder = blocker.getKey();
-      if (nowNanos - yieldRequestNanos.computeIfAbsent(holder, _ -> nowNanos)
-          < YIELD_TIMEOUT_NANOS) {
-        isRequested = true;
-        node.sendNotification(
-            holder.gateway(), new Request.YieldLocks(blocker.getValue().group(), holder));
-      }
-    }
-    return isRequested;
   }
 
   /** Forgets the waiters, since some locks were released. Those that remain are reported again. */
@@ -170,10 +97,9 @@ final class DeadlockDetector {
     boolean isHolder = report.holder().id().equals(self);
     TransactionId other = (isHolder ? report.waiter() : report.holder()).id();
     if (!isHolder) {
-      blockers.put(other, new Wait(report.group(), nowNanos));
+      blockers.put(other, nowNanos);
     } else if (nowNanos >= ignoresWaitersUntilNanos) {
       blocksUntilNanos = nowNanos + REPORT_NANOS;
-      lastWaiterGroup = report.group();
       if (report.waiter().compareTo(report.holder()) < 0) {
         olderWaiters.put(other, new Wait(report.group(), nowNanos));
       }
@@ -184,7 +110,7 @@ final class DeadlockDetector {
       return;
     }
     if (blockers.containsKey(other)) {
-      resolveDeadlock(blocked.group(), self);
+      deadlockListener.accept(blocked.group(), self);
     } else {
       forwardProbe(new Request.ProbeDeadlock(blocked.group(), self, self));
     }
@@ -195,18 +121,17 @@ final class DeadlockDetector {
     if (!isWaiting()) {
       return;
     }
-    if (!probe.target().equals(probe.victim())) {
+    if (probe.target().equals(probe.victim())) {
+      deadlockListener.accept(probe.group(), probe.victim());
+    } else {
       forwardProbe(probe);
-    } else if (!olderWaiters.isEmpty()) {
-      // Otherwise locks were released after the probe had left.
-      resolveDeadlock(probe.group(), probe.victim());
     }
   }
 
   private void forwardProbe(Request.ProbeDeadlock probe) {
     long nowNanos = node.getMonotonicNanos();
     probeNanos.values().removeIf(nanos -> nowNanos - nanos >= PROBE_INTERVAL_NANOS);
-    blockers.values().removeIf(wait -> nowNanos - wait.reportedNanos() > REPORT_NANOS);
+    blockers.values().removeIf(nanos -> nowNanos - nanos > REPORT_NANOS);
     Set<TransactionId> targets =
         blockers.isEmpty() && nowNanos - operationStartNanos >= UNEXPLAINED_WAIT_NANOS
             ? Set.of(probe.victim())

@@ -84,11 +84,6 @@ public final class Gateway implements KvClient {
   }
 
   /** Confined to the node loop. */
-  public void yieldLocks(Request.YieldLocks request) {
-    context.registry().yieldLocks(request);
-  }
-
-  /** Confined to the node loop. */
   public void reclaimLocks(TransactionId holder) {
     context.registry().reclaimLocks(holder);
   }

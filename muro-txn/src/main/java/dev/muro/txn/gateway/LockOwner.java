@@ -203,7 +203,6 @@ final class LockOwner {
 
   /** Releases the locks from savepoint {@code firstNumber} to {@code lastNumber}. Thread-safe. */
   void releaseNumbers(long firstNumber, long lastNumber) {
-    deadlocks.recordSavepointRelease(firstNumber, lastNumber);
     gateway
         .node()
         .execute(

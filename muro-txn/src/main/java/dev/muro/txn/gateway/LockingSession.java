@@ -320,7 +320,7 @@ final class LockingSession {
     }
   }
 
-  private MuroException abortForDeadlock() {
+  MuroException abortForDeadlock() {
     MuroException error =
         explicitLocks.recordLoss("it waited while another transaction needed its locks");
     owner.releaseLocks();
@@ -334,18 +334,8 @@ final class LockingSession {
   }
 
   /** Implements {@link Transaction#runRevocableReads}, on the transaction's thread. */
-  RevocableLocks runRevocableReads(Transaction transaction, Runnable reads, boolean requestsYield) {
-    RevocableLocks locks =
-        new RevocableLocks(transaction, gateway, owner, readSet, reads, requestsYield);
-    deadlocks.setRevocableLocks(locks);
-    return locks;
-  }
-
-  /** Ends a deadlock in which the transaction waits outside the lock tables. */
-  CompletableFuture<Void> resolveExternalDeadlock() {
-    return deadlocks.tryYieldToWaiter()
-        ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.failedFuture(abortForDeadlock());
+  RevocableLocks runRevocableReads(Transaction transaction, Runnable reads) {
+    return new RevocableLocks(transaction, gateway, owner, readSet, reads);
   }
 
   CompletableFuture<Boolean> hasReadIn(List<Span> spans) {

@@ -149,14 +149,6 @@ final class ReadSet {
     }
   }
 
-  /**
-   * Returns whether {@code group} has served a read from {@code firstIndex} to {@code endIndex}.
-   */
-  boolean hasReadOf(GroupId group, int firstIndex, int endIndex) {
-    return IntStream.range(firstIndex, Math.min(endIndex, reads.size()))
-        .anyMatch(index -> reads.get(index).stamp().group().equals(group));
-  }
-
   /** Thread-safe. */
   int getReadCount() {
     return readCount;

@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.RevocableReads;
@@ -18,8 +17,6 @@ final class RevocableLocks implements RevocableReads {
   private final int firstIndex;
 
   private final int endIndex;
-  private Status status = Status.HELD;
-  private boolean isYieldable;
 
   /** Runs {@code reads}, as {@link KvTransaction#runRevocableReads} describes. */
   RevocableLocks(
@@ -27,37 +24,20 @@ final class RevocableLocks implements RevocableReads {
       GatewayContext gateway,
       LockOwner owner,
       ReadSet readSet,
-      Runnable reads,
-      boolean requestsYield) {
+      Runnable reads) {
     this.transaction = transaction;
     this.gateway = gateway;
     this.owner = owner;
     this.readSet = readSet;
     firstIndex = readSet.getReadCount();
     savepointNumber = owner.startSavepoint();
-    owner.getDeadlocks().setRequestsYield(requestsYield);
-    try {
-      reads.run();
-    } finally {
-      owner.getDeadlocks().setRequestsYield(false);
-    }
+    reads.run();
     var _ = owner.startSavepoint();
     endIndex = readSet.getReadCount();
   }
 
   @Override
-  public synchronized Status getStatus() {
-    return status;
-  }
-
-  @Override
-  public synchronized void setYieldable(boolean isYieldable) {
-    this.isYieldable = isYieldable;
-  }
-
-  @Override
-  public synchronized void revoke() {
-    status = Status.RELEASED;
+  public void revoke() {
     gateway.node().execute(() -> readSet.revokeReads(firstIndex, endIndex));
     owner.releaseNumbers(savepointNumber, savepointNumber);
   }
@@ -72,23 +52,6 @@ final class RevocableLocks implements RevocableReads {
       owner.releaseSavepoint(savepointNumber);
     }
     revoke();
-    return true;
-  }
-
-  /** Records the release of the savepoints {@code firstNumber} to {@code lastNumber}. */
-  synchronized void recordRelease(long firstNumber, long lastNumber) {
-    if (status == Status.HELD && firstNumber <= savepointNumber && savepointNumber <= lastNumber) {
-      status = Status.RELEASED;
-    }
-  }
-
-  /** Revokes the locks if they may yield and lie in {@code group}. Confined to the node loop. */
-  synchronized boolean tryYieldIn(GroupId group) {
-    if (!isYieldable || status != Status.HELD || !readSet.hasReadOf(group, firstIndex, endIndex)) {
-      return false;
-    }
-    revoke();
-    status = Status.YIELDED;
     return true;
   }
 }

@@ -115,7 +115,7 @@ final class Transaction implements KvTransaction {
   @Override
   public void releaseLocks(BooleanSupplier isDeadlocked) {
     if (Futures.await(submitRead(session::yieldLocks)) && isDeadlocked.getAsBoolean()) {
-      Futures.await(submitRead(session::resolveExternalDeadlock));
+      Futures.await(submitRead(() -> CompletableFuture.failedFuture(session.abortForDeadlock())));
     }
   }
 
@@ -274,8 +274,8 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public RevocableLocks runRevocableReads(Runnable reads, boolean requestsYield) {
-    return session.runRevocableReads(this, reads, requestsYield);
+  public RevocableLocks runRevocableReads(Runnable reads) {
+    return session.runRevocableReads(this, reads);
   }
 
   @Override

@@ -422,10 +422,4 @@ public sealed interface Request {
 
   /** A leader lacks memory, and asks the gateway of {@code holder} to end it if it is idle. */
   record ReclaimLocks(TransactionId holder) implements Request {}
-
-  /**
-   * Asks the gateway of {@code holder} to end a deadlock by revoking its yieldable locks in {@code
-   * group}. From protocol 9 on.
-   */
-  record YieldLocks(GroupId group, TransactionId holder) implements Request {}
 }
