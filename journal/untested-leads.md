@@ -8,6 +8,7 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Extended promises | Slow disks, and changes of voters. After an abrupt slowdown to a round trip of 4.4 s, most writes failed for 28 s. |
 | Seen once, on saturated cores | A stale range aggregate took 25 s, against 0.4 s fresh. With 360,000 explicit locks and a heap of 400 MB, leaders kept changing. |
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. |
+| Large writes | An `UPDATE` that grows each row by a computed value keeps its locks until it has written 4 GiB. That was run only with a limit of 100 kB. |
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
 | Availability, seen once | After a copied directory rejoined, writes were unavailable for 40 s with all nodes running. Four rejoins on three nodes, beside restarts of up to both others, stopped writes for 1 to 19 s, including those restarts. |
 | Seen once, in SQL | A retained temporary type loses its comment. `'nosuch'::regproc` gives no error if no row evaluates it. A routine's `inet` keeps `/32` as a `name`. A `RETURN` body over a temporary table is dumped, and does not restore. `ALTER TABLE pg_temp.t OWNER TO` got a false 42501. |

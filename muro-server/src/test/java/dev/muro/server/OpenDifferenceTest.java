@@ -115,4 +115,13 @@ class OpenDifferenceTest extends ClusterTestBase {
     second.runSetup("SET lock_timeout = 200");
     second.assertSameAnswer("UPDATE accounts SET balance = 0 WHERE id = 1");
   }
+
+  @Test
+  @ExpectedFailure(bug = "parent-lock-admits-children", message = ANSWER + "INSERT 0 1")
+  void forUpdateOfScannedRowsBlocksNewReferences() {
+    // The node then predicts the parent's key.
+    second.runSetup("INSERT INTO cards VALUES (1, 1)", "SET lock_timeout = 200");
+    first.runSetup("BEGIN", "SELECT id FROM accounts WHERE balance = 100 FOR UPDATE");
+    second.assertSameAnswer("INSERT INTO cards VALUES (2, 1)");
+  }
 }

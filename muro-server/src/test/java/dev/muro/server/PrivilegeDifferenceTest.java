@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.testpg.PostgresServer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -116,6 +118,31 @@ class PrivilegeDifferenceTest extends ClusterTestBase {
       }
     }
     assertThat(outcomes).contains("[]", "42501", "0LP01");
+  }
+
+  /** The expected warnings are those of PostgreSQL 15. */
+  @Test
+  void allWarnsOnlyIfTheGrantorMayPassOnNothing() throws SQLException {
+    executeSql(
+        "BEGIN",
+        "CREATE TABLE reports (a int); CREATE ROLE editor; CREATE ROLE viewer",
+        "GRANT SELECT ON reports TO editor WITH GRANT OPTION",
+        "SET ROLE editor");
+    assertThat(findWarningState("GRANT ALL ON reports TO viewer")).isEmpty();
+    assertThat(findWarningState("REVOKE ALL ON reports FROM viewer")).isEmpty();
+    assertThat(findWarningState("GRANT ALL (a) ON reports TO viewer")).isEmpty();
+    assertThat(findWarningState("GRANT SELECT, INSERT ON reports TO viewer")).hasValue("01007");
+    executeSql("SET ROLE viewer");
+    assertThat(findWarningState("GRANT ALL ON reports TO editor")).hasValue("01007");
+    assertThat(findWarningState("REVOKE ALL ON reports FROM editor")).hasValue("01006");
+    executeSql("ROLLBACK");
+  }
+
+  private Optional<String> findWarningState(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+      return Optional.ofNullable(statement.getWarnings()).map(SQLException::getSQLState);
+    }
   }
 
   private String generateStatement() {

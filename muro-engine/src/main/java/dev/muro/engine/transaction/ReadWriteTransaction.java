@@ -135,7 +135,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
           mayHaveWrites
               ? null
               : WriteSizeCheck.createIfLarge(
-                  statement, plan, services.client().getMaxTransactionBytes());
+                  statement, plan, context, services.client().getMaxTransactionBytes());
       if (sizeCheck != null) {
         sizeCheck.checkSize(
             services.queries(),

@@ -3,6 +3,7 @@ package dev.muro.engine.transaction;
 import dev.muro.common.Bytes;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
+import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.StatementPlan;
 import dev.muro.planner.physical.PhysicalPlan;
@@ -15,6 +16,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,14 +43,17 @@ record WriteSizeCheck(
 
   /** Returns null if {@code plan} is expected to fit, or if only its execution shows its writes. */
   static @Nullable WriteSizeCheck createIfLarge(
-      CompiledStatement statement, StatementPlan plan, long maxBytes) {
+      CompiledStatement statement, StatementPlan plan, StatementContext context, long maxBytes) {
     if (plan.getPhysicalPlan().isShort()
         || !(statement.getAction() instanceof BoundStatement.Modification modification)
-        || estimateWriteBytes(plan.getPhysicalPlan()) <= maxBytes
         || modification.mayRepeatRows()
         || statement.needsGateway()
         || plan.readsDefinitions()
-        || statement.getBound().effects().hasLockingClause()) {
+        || statement.getBound().effects().hasLockingClause()
+        || estimateWriteBytes(
+                plan.getPhysicalPlan(),
+                computeAssignedBytes(modification, context.getEvaluationContext()))
+            <= maxBytes) {
       return null;
     }
     List<SqlType> types = modification.source().outputTypes();
@@ -88,14 +93,31 @@ record WriteSizeCheck(
     };
   }
 
-  private static double estimateWriteBytes(PhysicalPlan plan) {
+  /** Returns the size of the values that every row gets, which no statistics reflect. */
+  private static long computeAssignedBytes(
+      BoundStatement.Modification modification, EvaluationContext evaluation) {
+    return modification.assignments().stream()
+        .map(BoundStatement.Assignment::value)
+        .filter(Expressions::isRowIndependent)
+        .mapToLong(
+            value ->
+                Expressions.foldConstants(value, evaluation) instanceof Expression.Constant constant
+                    ? constant.encodedValue().length()
+                    : 0)
+        .sum();
+  }
+
+  private static double estimateWriteBytes(PhysicalPlan plan, long assignedBytes) {
     return plan.operators().getFirst().rowCount()
-        * plan.statistics().values().stream()
-            .mapToDouble(
-                table ->
-                    KEY_OVERHEAD_BYTES
-                        + STORED_SIZE_FACTOR * table.storedBytes() / Math.max(1, table.rowCount()))
-            .sum();
+        * (assignedBytes
+            + plan.statistics().values().stream()
+                .mapToDouble(
+                    table ->
+                        KEY_OVERHEAD_BYTES
+                            + STORED_SIZE_FACTOR
+                                * table.storedBytes()
+                                / Math.max(1, table.rowCount()))
+                .sum());
   }
 
   /** Returns whether a changed row certainly writes the source's column at {@code index}. */

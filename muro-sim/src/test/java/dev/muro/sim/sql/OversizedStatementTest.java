@@ -45,6 +45,29 @@ final class OversizedStatementTest {
   }
 
   @Test
+  void updateThatGrowsRowsBeyondTheLimitFails() {
+    cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    cluster.runStatement(0, "INSERT INTO notes SELECT n, 'x' FROM generate_series(1, 1000) n");
+    cluster.runStatement(0, "ANALYZE notes");
+
+    assertThatThrownBy(() -> runUnderLimit("UPDATE notes SET body = repeat(body, 200)"))
+        .hasMessageContaining("muro.run_batch");
+    assertThatThrownBy(() -> runUnderLimit("UPDATE notes SET body = repeat('y', 200)"))
+        .hasMessageContaining("muro.run_batch")
+        .hasStackTraceContaining("WriteSizeCheck");
+
+    runUnderLimit("UPDATE notes SET body = repeat('y', 200) WHERE id % 4 = 0");
+    assertThat(cluster.runStatement(0, "SELECT count(*) FROM notes WHERE body = 'x'").rows())
+        .containsExactly(new Object[] {750L});
+  }
+
+  /** Only every second node has the lower limit. */
+  private void runUnderLimit(String sql) {
+    SqlNode limitedNode = cluster.listRunningNodes().get(1);
+    cluster.await(limitedNode.submitTask(node -> SqlSession.runTransaction(node, false, sql)));
+  }
+
+  @Test
   void statementThatCannotFitFailsBeforeItLocks() {
     cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY, version int, body text)");
     cluster.runStatement(0, "CREATE TABLE copies (id int PRIMARY KEY, body text)");

@@ -61,7 +61,12 @@ record PrivilegeEditor(AccessContext context) {
             List<Grant> grants =
                 editor.selectPermittedGrants(
                     granteeIds, privileges, columnIndex, recipients.hasOption());
-            if (grants.size() < privileges.size() * granteeIds.size()) {
+            // As in PostgreSQL, ALL means those privileges that the grantor may pass on.
+            boolean namesAll =
+                columnIndex == Grant.WHOLE_OBJECT
+                    ? change.privileges().stream().anyMatch(name -> name.name().equals("all"))
+                    : privileges.containsAll(Privilege.OF_COLUMNS);
+            if (grants.size() < (namesAll ? 1 : privileges.size() * granteeIds.size())) {
               context.sendNotice(
                   recipients.isGrant()
                       ? SqlState.PRIVILEGE_NOT_GRANTED
