@@ -6,7 +6,6 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
-import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
@@ -34,6 +33,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects what the functions of one statement may do. A routine's statements are bound only when
@@ -49,6 +49,7 @@ public final class RoutineUsage {
           RoutineParser.SCHEMA_CHANGE_MARKER);
 
   private final NameResolver resolver;
+  private @Nullable Set<String> storedNames;
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
@@ -365,13 +366,15 @@ public final class RoutineUsage {
         Stream.ofNullable(resolver.getSearchPath().temporarySchema())
             .map(schema -> StoredNames.join(schema, word));
     Stream.concat(Schemas.listNamesakes(catalog, word).stream(), temporaryNames)
-        .filter(
-            name ->
-                name.equals(word)
-                    || catalog.containsName(name)
-                    || !catalog.listRoutines(name).isEmpty()
-                    || UserType.findType(catalog, name).isPresent())
+        .filter(name -> name.equals(word) || getStoredNames().contains(name))
         .forEach(name -> addName(name, names, pending));
+  }
+
+  private Set<String> getStoredNames() {
+    if (storedNames == null) {
+      storedNames = Schemas.collectStoredNames(resolver.getCatalog());
+    }
+    return storedNames;
   }
 
   private void addName(String name, Set<String> names, Deque<RoutineDescriptor> pending) {
