@@ -261,6 +261,15 @@ class EarlierDefinitionTest {
         .isNotNull()
         .extracting(RowType::listFieldNames)
         .isEqualTo(List.of("result"));
+    assertThat(
+            ViewDefinition.formatQuery(
+                catalog,
+                List.of(),
+                view.withText(
+                    view.sql().replace("get_pair(1)", "get_pair(1) WITH ORDINALITY"), false),
+                SearchPath.DEFAULT))
+        .contains("(SELECT ROW(c0)::public.pair, ordinality FROM get_pair(1")
+        .endsWith("\"?row?\"(c0)) f(result, ordinality)");
   }
 
   private static String migrateBody(RoutineDescriptor function) {

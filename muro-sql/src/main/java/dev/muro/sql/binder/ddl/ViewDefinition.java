@@ -553,21 +553,11 @@ public final class ViewDefinition {
     replacements.put(range.start(), new Replacement(range.end(), text.toString()));
   }
 
-  /**
-   * Declares that the text has the composite result of {@code item} as the one column {@code name}.
-   */
-  public void recordCompositeColumn(FromItem.Function item, FromItem.Alias alias, String name) {
+  /** Puts {@code prefix} before {@code item}, and {@code suffix} in place of its alias. */
+  public void wrapFunction(FromItem.Function item, String prefix, String suffix) {
     FromItem.Position position = item.position();
-    String column = alias.columns().isEmpty() ? name : alias.columns().getFirst();
-    replacements.put(
-        position.start(), new Replacement(position.start(), "LATERAL (SELECT \"?row?\" FROM "));
-    replacements.put(
-        position.aliasStart(),
-        new Replacement(
-            position.end(),
-            " \"?row?\") %s(%s)"
-                .formatted(
-                    Identifiers.quoteIfNeeded(alias.name()), Identifiers.quoteIfNeeded(column))));
+    replacements.put(position.start(), new Replacement(position.start(), prefix));
+    replacements.put(position.aliasStart(), new Replacement(position.end(), suffix));
   }
 
   private void castArgument(Expr argument, SqlType type) {
@@ -579,7 +569,7 @@ public final class ViewDefinition {
   }
 
   /** Qualifies a user's type, since the paths of the view and of the reader may differ. */
-  static String formatType(Catalog catalog, SqlType type) {
+  public static String formatType(Catalog catalog, SqlType type) {
     return new Definitions(catalog, new SearchPath(List.of())).formatType(type);
   }
 

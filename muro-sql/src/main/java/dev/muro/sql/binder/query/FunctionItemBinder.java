@@ -8,11 +8,13 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.binder.expression.CompositeBinder;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.FromBinder.Source;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
+import dev.muro.types.Identifiers;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -24,6 +26,8 @@ import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the function calls among the items of {@code from}. */
@@ -136,17 +140,46 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
         call.routine().resultColumns().stream()
             .map(column -> column.name().isEmpty() ? alias.name() : column.name())
             .toList();
-    if (!call.routine().returnsFields()
-        && type.kind() == TypeKind.COMPOSITE
-        && !item.withOrdinality()) {
+    if (!call.routine().returnsFields() && type.kind() == TypeKind.COMPOSITE) {
+      List<String> columnNames =
+          item.withOrdinality() ? Relation.concatenate(names, List.of("ordinality")) : names;
       context.editViewDefinition(
-          definition ->
-              definition.recordCompositeColumn(
-                  item, alias, call.routine().resultColumns().getFirst().name()));
+          definition -> spellCompositeColumn(definition, item, alias, columnNames, type));
       // In such a view, the alias stands for a row with that one column.
-      return from.createSource(rows, alias, names);
+      return from.createSource(rows, alias, columnNames);
     }
     return nameColumns(item, alias, rows, names, type);
+  }
+
+  /** Makes the printed {@code item} a subquery with the result of {@code type} as one column. */
+  private void spellCompositeColumn(
+      ViewDefinition definition,
+      FromItem.Function item,
+      FromItem.Alias alias,
+      List<String> names,
+      SqlType type) {
+    String outputs = "\"?row?\"";
+    String innerAlias = outputs;
+    if (item.withOrdinality()) {
+      String fields =
+          IntStream.range(0, type.getFields().size())
+              .mapToObj(index -> "c" + index)
+              .collect(Collectors.joining(", "));
+      outputs =
+          "ROW(%s)::%s, ordinality"
+              .formatted(fields, ViewDefinition.formatType(context.getNames().getCatalog(), type));
+      innerAlias += "(" + fields + ")";
+    }
+    definition.wrapFunction(
+        item,
+        "LATERAL (SELECT " + outputs + " FROM ",
+        FromBinder.applyColumnAliases(alias.name(), names, alias.columns()).stream()
+            .map(Identifiers::quoteIfNeeded)
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    " " + innerAlias + ") " + Identifiers.quoteIfNeeded(alias.name()) + "(",
+                    ")")));
   }
 
   /**
