@@ -18,13 +18,14 @@ No operation was missed. These runs are too few to show whether the retries have
 
 ## Still open
 
-Only the scan was reproduced. The other cases follow from the code, and were not attempted.
+The tester of the fix reproduced all but the last case. None was attempted.
 
 | Case | Reason |
 |---|---|
 | A scan of a range | Its lock includes the rows that the filter rejects. In the stronger mode, one query would block the children of a whole table. The returned rows would need a second round of locks. |
-| `SKIP LOCKED`, sliced tables and `LOCK` | Their reads do not pass a `FieldLock`. |
-| A reference to a secondary key | It locks only the index entry. |
+| `SKIP LOCKED`, `LOCK`, and tables with slices or column groups | Their reads do not pass a `FieldLock`. |
+| A reference to a secondary key | It locks only the index entry, since [another fix](key-lock-waits-for-update.md). 0c2ac4b6 waited here. |
 | A check under a read lease | It takes no lock at the leader. |
+| A statement that also modifies the locked table | Its scans are told apart only by table. The first fix made the `UPDATE` block children too. |
 
 - **Tests:** `ReferencedKeyLockTest`. `OpenDifferenceTest.forUpdateOfScannedRowsBlocksNewReferences` is an expected failure.

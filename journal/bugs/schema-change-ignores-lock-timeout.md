@@ -13,4 +13,5 @@
 - **Cost:** With a timeout, one round to all nodes for each change of an existing table, from protocol 9 on. A writer counts for each table that a word of its routines names, and a new reference also waits for transactions that have only locked rows. Both can give a 55P03 that PostgreSQL would not.
 - **Limits:** No deadlock search covers the wait, so a change whose transaction has locks ends it after 10 s, and proceeds. Writers that begin later, or reach the table only through a cascade or dynamic SQL, are not awaited.
   The latter also keep their locks.
+- **Regression, fixed:** a renamed table or foreign key counted as a new reference, and waited for the writers of its parent. References are now counted (`ReferencedKeyLockTest`).
 - **Tests:** `ExplicitLockTest.schemaChangeWaitsForAnExplicitLock` and the two after it, and `BlockedWorkTest.indexBuildOutlastsAnIdleWriter`.

@@ -134,12 +134,15 @@ public final class StatementPlan {
   private static ColumnLocks chooseColumnLocks(
       FunctionEffects effects, List<RowModifier> modifiers) {
     if (effects.hasLockingClause() || effects.sharesLocks()) {
+      // The scan of an UPDATE must not lock the keys of its rows, and is told apart only by table.
+      Set<Integer> keyLockedTableIds = new TreeSet<>(effects.keyLockedTableIds());
+      modifiers.forEach(each -> keyLockedTableIds.remove(each.getTable().id()));
       return new ColumnLocks(
           effects.sharesOnlyKeys()
               ? ColumnLocks.SharedScope.KEY_SHARE
               : ColumnLocks.SharedScope.ROW,
           Map.of(),
-          effects.keyLockedTableIds());
+          keyLockedTableIds);
     }
     Map<Integer, Long> assignedFields = new TreeMap<>();
     for (RowModifier each : modifiers) {

@@ -109,6 +109,19 @@ class ReferencedKeyLockTest extends ClusterTestBase {
   }
 
   @Test
+  void renameOfAReferencingTableWaitsForNoWriterOfItsParent() throws SQLException {
+    try (Connection other = cluster.connect(1)) {
+      TestCluster.executeSql(other, "BEGIN", "UPDATE wallets SET balance = 5 WHERE id = 1");
+      executeSql(
+          "SET lock_timeout = '5s'",
+          "ALTER TABLE cards RENAME TO old_cards",
+          "ALTER TABLE old_cards RENAME TO cards");
+      TestCluster.executeSql(other, "COMMIT");
+    }
+    assertThat(executeSql("SELECT balance FROM wallets WHERE id = 1")).containsExactly("5");
+  }
+
+  @Test
   void forUpdateWaitsForAnOpenReference() throws SQLException {
     try (Connection other = cluster.connect(1)) {
       TestCluster.executeSql(other, "BEGIN", "INSERT INTO cards VALUES (1, 1)");
@@ -123,6 +136,7 @@ class ReferencedKeyLockTest extends ClusterTestBase {
   @ValueSource(
       strings = {
         "SELECT * FROM wallets WHERE id = 1 FOR NO KEY UPDATE",
+        "WITH s AS (SELECT id FROM wallets WHERE id = 2 FOR UPDATE) UPDATE wallets SET balance = (SELECT id FROM s) WHERE id = 1",
         "SELECT * FROM wallets WHERE id = 1 FOR SHARE",
         "SELECT * FROM wallets WHERE balance < 0 FOR UPDATE",
         "WITH l AS (TABLE logins FOR UPDATE) UPDATE wallets SET balance = (SELECT count(*) FROM l) WHERE id = 1"

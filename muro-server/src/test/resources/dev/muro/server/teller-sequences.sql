@@ -104,4 +104,5 @@ DROP TABLE events; DROP SEQUENCE cached
 CREATE SEQUENCE lasting_numbers; CREATE TEMP TABLE passing_rows (id serial)
 ALTER SEQUENCE lasting_numbers OWNED BY passing_rows.id
 CREATE SEQUENCE other_numbers OWNED BY passing_rows.id
+CREATE TEMP TABLE other_rows (id int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME public.other_numbers))
 DROP TABLE passing_rows; SELECT nextval('lasting_numbers'); DROP SEQUENCE lasting_numbers

@@ -1,6 +1,7 @@
 package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Triggers;
@@ -19,8 +20,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The waits that keep the holders of LOCK, FOR UPDATE and FOR SHARE from a needless 40001. */
@@ -77,17 +81,11 @@ final class ExplicitLockWaits {
                 table ->
                     !Triggers.listTriggers(before, table.name())
                         .equals(Triggers.listTriggers(after, table.name())));
+    Map<Integer, Long> earlierCounts = countReferences(before);
     Stream<TableDescriptor> targets =
-        after.tables().values().stream()
-            .flatMap(
-                table ->
-                    table.foreignKeys().stream()
-                        .filter(
-                            key ->
-                                before.findTable(table.name()).stream()
-                                    .noneMatch(
-                                        old -> old.listConstraintNames().contains(key.name()))))
-            .flatMap(key -> Stream.ofNullable(before.tables().get(key.referencedTableId())));
+        countReferences(after).entrySet().stream()
+            .filter(entry -> entry.getValue() > earlierCounts.getOrDefault(entry.getKey(), 0L))
+            .flatMap(entry -> Stream.ofNullable(before.tables().get(entry.getKey())));
     return Stream.concat(
             listReplacedSpans(before, after).stream(),
             Stream.concat(
@@ -96,6 +94,15 @@ final class ExplicitLockWaits {
                 .filter(table -> !Schemas.isTemporary(before, table.name()))
                 .flatMap(table -> table.listSpans().stream()))
         .toList();
+  }
+
+  /** Returns the number of foreign keys by the identifier of the referenced table. */
+  private static Map<Integer, Long> countReferences(Catalog catalog) {
+    return catalog.tables().values().stream()
+        .flatMap(table -> table.foreignKeys().stream())
+        .collect(
+            Collectors.groupingBy(
+                ForeignKey::referencedTableId, TreeMap::new, Collectors.counting()));
   }
 
   private static List<Span> listReplacedSpans(Catalog before, Catalog after) {

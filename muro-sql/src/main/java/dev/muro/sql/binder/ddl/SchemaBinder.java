@@ -458,6 +458,7 @@ public final class SchemaBinder {
             : declaredName.schema() == null
                 ? toSiblingName(table, declaredName.name())
                 : context.getNames().resolveNewName(declaredName);
+    SequenceBinder.checkSameLifetime(catalog, name, table, SqlState.INVALID_TABLE_DEFINITION);
     SequenceDescriptor.Identity kind =
         identity == null
             ? SequenceDescriptor.Identity.NONE

@@ -122,16 +122,19 @@ final class SequenceBinder {
       return null;
     }
     String tableName = QualifiedName.ofColumnOwner(ownedBy).name();
-    // The end of the table's session would drop a permanent sequence.
-    if (Schemas.isTemporary(catalog, tableName) != Schemas.isTemporary(catalog, old.name())) {
-      throw new MuroException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "sequence must be in same schema as table it is linked to");
-    }
+    checkSameLifetime(catalog, old.name(), tableName, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
     return new SequenceDescriptor.Owner(
         tableName,
         catalog.getTable(tableName).getColumnIndex(ownedBy.getLast()),
         SequenceDescriptor.Identity.NONE);
+  }
+
+  /** Fails if only one is temporary, since the end of its session would change the other. */
+  static void checkSameLifetime(
+      Catalog catalog, String sequenceName, String tableName, SqlState sqlState) {
+    if (Schemas.isTemporary(catalog, tableName) != Schemas.isTemporary(catalog, sequenceName)) {
+      throw new MuroException(sqlState, "sequence must be in same schema as table it is linked to");
+    }
   }
 
   private static long chooseNumber(
