@@ -12,20 +12,24 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.schema.rewrite.AllowedSitePlacer;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.sequence.SequenceAllocator;
 import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.KeySpaceReserver;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -78,6 +82,27 @@ public final class SchemaChanger {
         sequences,
         tableSizes,
         allocator.createConstraintPublisher());
+  }
+
+  /**
+   * Precedes the commit of the locked {@code changes}. If they have lost the catalog's lock for a
+   * time, its holder may have moved their new key spaces to other sites, and then rolled back.
+   */
+  public void restoreAllowedSites(SchemaTransaction changes) {
+    Catalog base = changes.getBase().catalog();
+    Catalog changed = changes.getSchema().catalog();
+    Set<Span> newSpans = Set.copyOf(KeySpaceReserver.listUnreservedSpans(base, changed));
+    AllowedSitePlacer placer = rewrites.createPlacer(changed);
+    List<TableDescriptor> tables = placer.listConstrainedTables(newSpans);
+    if (tables.isEmpty()) {
+      return;
+    }
+    // The commit fails if an explicit lock is lost.
+    StoredCatalog locked = store.lockCatalog(changes.getTransaction(), ReadMode.EXPLICIT);
+    if (locked.catalog().version() != base.version()) {
+      throw CatalogLock.createConflictError();
+    }
+    placer.placeAgain(tables, base, newSpans);
   }
 
   /** Returns the definitions to which {@code change} leads, apart from the layouts of tables. */

@@ -398,6 +398,62 @@ class UnlockedChangeTest extends ClusterTestBase {
     }
   }
 
+  /** The read of the foreign row would make the first attempt wait for the lock 78. */
+  @Test
+  void singleStatementThatLostTheCatalogLockReadsNoRowOfTheOther() throws Exception {
+    executeSql("SELECT pg_advisory_lock(78)");
+    try (SqlClient migration = cluster.connectClient(2)) {
+      CompletableFuture<String> response =
+          startBlockedRequest(
+              migration,
+              "DO $$ BEGIN CREATE TABLE own_drafts (id int PRIMARY KEY);"
+                  + " PERFORM pg_advisory_xact_lock(7);"
+                  + " PERFORM pg_advisory_lock(id) FROM own_drafts; END $$");
+
+      runRequest("CREATE TABLE loans (id int PRIMARY KEY); INSERT INTO loans VALUES (78); COMMIT");
+
+      while (!response.isDone()) {
+        assertThat(executeSql("SELECT 1 FROM pg_locks WHERE objid = 78 AND NOT granted")).isEmpty();
+      }
+      assertThat(response.join()).doesNotContain("error ");
+    } finally {
+      executeSql("SELECT pg_advisory_unlock(78)");
+    }
+  }
+
+  @Test
+  void requestThatLostTheCatalogLockCommitsAtItsAllowedSites() throws Exception {
+    String creation =
+        "CREATE TABLE %s (id int PRIMARY KEY, CONSTRAINT muro_placement"
+            + " CHECK ('min_copies=3 allowed_sites=%s'::text IS NOT NULL));";
+    try (SqlClient migration = cluster.connectClient(2)) {
+      CompletableFuture<String> response =
+          startBlockedRequest(
+              migration,
+              creation.formatted("loans", "s1,s2,s3")
+                  + "SELECT pg_advisory_xact_lock(7); INSERT INTO loans VALUES (1)");
+
+      runRequest(creation.formatted("other", "s0,s1,s2") + "ROLLBACK");
+
+      assertThat(response.join()).doesNotContain("error ");
+      assertThat(executeSql("SELECT replica_sites FROM muro.fragments WHERE table_name = 'loans'"))
+          .isNotEmpty()
+          .allSatisfy(sites -> assertThat(sites).doesNotContain("s0"));
+    }
+  }
+
+  /**
+   * Returns once {@code sql} waits for the advisory lock 7 of an older transaction of the client.
+   */
+  private CompletableFuture<String> startBlockedRequest(SqlClient migration, String sql)
+      throws Exception {
+    runRequest("BEGIN; SELECT FROM accounts FOR UPDATE; SELECT pg_advisory_xact_lock(7)");
+    CompletableFuture<String> response =
+        CompletableFuture.supplyAsync(() -> migration.runRequest(sql));
+    awaitRow("SELECT 1 FROM pg_locks WHERE objid = 7 AND NOT granted");
+    return response;
+  }
+
   private String runRequest(String sql) {
     String response = client.runRequest(sql);
     assertThat(response).as(sql).doesNotContain("error ");

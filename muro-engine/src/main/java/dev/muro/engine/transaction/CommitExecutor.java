@@ -40,6 +40,7 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
         NestedAccess access = owner.resumeStatement();
         schemaChanges.dropTablesAtCommit(access.context());
         owner.catalog.getChanges().lockForCommit(access.transaction());
+        services.schemaChanger().restoreAllowedSites(schemaChanges);
         // An older transaction can have taken a lock since the change.
         ExplicitLockWaits.awaitHolders(
             access.transaction(),

@@ -2,6 +2,8 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Span;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.routine.SchemaChangeHost;
 import dev.muro.pgwire.engine.StatementContext;
@@ -99,9 +101,22 @@ record NestedAccess(
    */
   private void runChange(SchemaTransaction changes, Runnable step) {
     if (changes.isLocked()) {
+      guardNewKeySpaces(changes);
       owner.validationLocks.runChange(transaction, step);
     } else {
       step.run();
+      guardNewKeySpaces(changes);
+    }
+  }
+
+  /** The catalog's lock can be lost without notice. Its next holder gets the same key spaces. */
+  private void guardNewKeySpaces(SchemaTransaction changes) {
+    int firstId = changes.getBase().catalog().nextKeySpaceId();
+    if (changes.isLocked() && firstId < Catalog.FIRST_RESERVED_KEY_SPACE) {
+      transaction.setUncommittedSpan(
+          new Span(
+              StorageKeys.createSpan(firstId).start(),
+              StorageKeys.createSpan(Catalog.FIRST_RESERVED_KEY_SPACE).start()));
     }
   }
 

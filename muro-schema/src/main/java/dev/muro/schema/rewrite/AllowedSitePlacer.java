@@ -56,9 +56,8 @@ public final class AllowedSitePlacer {
       @Nullable ConstraintPublisher publisher) {
     List<KeySpacePlacement> placements = new ArrayList<>();
     for (TableDescriptor table : tables) {
-      boolean createsGroup =
-          table.parentKey() == null && !committed.tables().containsKey(table.id());
-      placements.addAll(placeKeySpaces(table, span -> !oldSpans.contains(span), createsGroup));
+      placements.addAll(
+          placeKeySpaces(table, span -> !oldSpans.contains(span), isNewRoot(table, committed)));
     }
     if (publisher != null && !placements.isEmpty()) {
       try {
@@ -67,6 +66,36 @@ public final class AllowedSitePlacer {
         throw CatalogStore.toNotApplied(e, "the allocator to record allowed sites");
       }
     }
+  }
+
+  /** Returns the tables that have allowed sites and one of {@code spans}. */
+  public List<TableDescriptor> listConstrainedTables(Set<Span> spans) {
+    return catalog.tables().values().stream()
+        .filter(table -> !spans.isEmpty() && table.listSpans().stream().anyMatch(spans::contains))
+        .filter(
+            table ->
+                TablePlacement.findEffective(catalog, table)
+                    .filter(placement -> !placement.allowedSites().isEmpty())
+                    .isPresent())
+        .toList();
+  }
+
+  /** Repeats the moves of {@link #placeUncommitted} for the {@code newSpans} that have left. */
+  public void placeAgain(List<TableDescriptor> tables, Catalog committed, Set<Span> newSpans) {
+    for (TableDescriptor table : tables) {
+      List<SiteId> allowedSites =
+          TablePlacement.findEffective(catalog, table).orElseThrow().allowedSites();
+      Layout layout = context.directory().getLayout();
+      if (table.listSpans().stream()
+          .filter(newSpans::contains)
+          .anyMatch(span -> !isAllowed(layout.locateKey(span.start()), allowedSites))) {
+        var _ = placeKeySpaces(table, newSpans::contains, isNewRoot(table, committed));
+      }
+    }
+  }
+
+  private static boolean isNewRoot(TableDescriptor table, Catalog committed) {
+    return table.parentKey() == null && !committed.tables().containsKey(table.id());
   }
 
   /**

@@ -305,6 +305,12 @@ public interface KvTransaction extends LockingReader {
    */
   default void abandonLocks(List<Span> spans, String reason) {}
 
+  /**
+   * Declares that {@code span} has no committed row while the earlier reads are valid. A locking
+   * read that finds one returns only after {@link #confirmReads} has succeeded.
+   */
+  default void setUncommittedSpan(Span span) {}
+
   /** Returns whether a savepoint is open. */
   default boolean hasSavepoint() {
     return false;

@@ -50,6 +50,7 @@ final class LockingSession {
   private final ReservedDeltas reservations = new ReservedDeltas();
   private final ReservedConditions conditions = new ReservedConditions();
   private final TransactionSnapshot snapshot;
+  final UncommittedKeys uncommittedKeys = new UncommittedKeys();
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private volatile boolean usesLeases;
   private volatile boolean speculates;
@@ -114,6 +115,10 @@ final class LockingSession {
     if (!checksOnly) {
       reservations.recordRead();
     }
+    return uncommittedKeys.guardRead(this, enqueueRound(round));
+  }
+
+  private CompletableFuture<List<ReadResult>> enqueueRound(ReadRound round) {
     return enqueueRead(
         () ->
             readRound(round)

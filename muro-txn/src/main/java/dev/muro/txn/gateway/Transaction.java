@@ -35,7 +35,6 @@ import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -496,7 +495,11 @@ final class Transaction implements KvTransaction {
     CommitPart part;
     try {
       localFence.checkWrites(buffer);
-      validateUndoneDeltas();
+      // The admission of a delta is a read of its key, which an undo does not take back.
+      var keys = buffer.getUndoneDeltas();
+      if (!keys.isEmpty()) {
+        Futures.await(submitRead(() -> ReservedDeltas.validateDeltas(session, transformer, keys)));
+      }
       spill = buffer.finishSpilling(this::checkNotEnded);
       part = buffer.toCommitPart();
       checkNotEnded();
@@ -527,12 +530,9 @@ final class Transaction implements KvTransaction {
         });
   }
 
-  /** The admission of a delta is a read of its key, which an undo does not take back. */
-  private void validateUndoneDeltas() {
-    Map<Bytes, Bytes> deltas = buffer.getUndoneDeltas();
-    if (!deltas.isEmpty()) {
-      Futures.await(submitRead(() -> ReservedDeltas.validateDeltas(session, transformer, deltas)));
-    }
+  @Override
+  public void setUncommittedSpan(Span span) {
+    session.uncommittedKeys.setSpan(span);
   }
 
   @Override
