@@ -268,8 +268,8 @@ class EarlierDefinitionTest {
                 view.withText(
                     view.sql().replace("get_pair(1)", "get_pair(1) WITH ORDINALITY"), false),
                 SearchPath.DEFAULT))
-        .contains("(SELECT ROW(c0)::public.pair, ordinality FROM get_pair(1")
-        .endsWith("\"?row?\"(c0)) f(result, ordinality)");
+        .contains("row_number() OVER () FROM (SELECT get_pair(1")
+        .endsWith(")) \"?row?\") f(result, ordinality)");
   }
 
   private static String migrateBody(RoutineDescriptor function) {

@@ -553,11 +553,15 @@ public final class ViewDefinition {
     replacements.put(range.start(), new Replacement(range.end(), text.toString()));
   }
 
-  /** Puts {@code prefix} before {@code item}, and {@code suffix} in place of its alias. */
+  /**
+   * Puts {@code prefix} before {@code item}, and {@code suffix} in place of what follows its call.
+   */
   public void wrapFunction(FromItem.Function item, String prefix, String suffix) {
     FromItem.Position position = item.position();
     replacements.put(position.start(), new Replacement(position.start(), prefix));
-    replacements.put(position.aliasStart(), new Replacement(position.end(), suffix));
+    replacements.put(
+        view.sql().lastIndexOf(')', position.aliasStart() - 1) + 1,
+        new Replacement(position.end(), suffix));
   }
 
   private void castArgument(Expr argument, SqlType type) {
@@ -569,7 +573,7 @@ public final class ViewDefinition {
   }
 
   /** Qualifies a user's type, since the paths of the view and of the reader may differ. */
-  public static String formatType(Catalog catalog, SqlType type) {
+  static String formatType(Catalog catalog, SqlType type) {
     return new Definitions(catalog, new SearchPath(List.of())).formatType(type);
   }
 

@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the function calls among the items of {@code from}. */
@@ -144,42 +143,26 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
       List<String> columnNames =
           item.withOrdinality() ? Relation.concatenate(names, List.of("ordinality")) : names;
       context.editViewDefinition(
-          definition -> spellCompositeColumn(definition, item, alias, columnNames, type));
+          definition -> spellCompositeColumn(definition, item, alias, columnNames));
       // In such a view, the alias stands for a row with that one column.
       return from.createSource(rows, alias, columnNames);
     }
     return nameColumns(item, alias, rows, names, type);
   }
 
-  /** Makes the printed {@code item} a subquery with the result of {@code type} as one column. */
-  private void spellCompositeColumn(
-      ViewDefinition definition,
-      FromItem.Function item,
-      FromItem.Alias alias,
-      List<String> names,
-      SqlType type) {
-    String outputs = "\"?row?\"";
-    String innerAlias = outputs;
-    if (item.withOrdinality()) {
-      String fields =
-          IntStream.range(0, type.getFields().size())
-              .mapToObj(index -> "c" + index)
-              .collect(Collectors.joining(", "));
-      outputs =
-          "ROW(%s)::%s, ordinality"
-              .formatted(fields, ViewDefinition.formatType(context.getNames().getCatalog(), type));
-      innerAlias += "(" + fields + ")";
-    }
-    definition.wrapFunction(
-        item,
-        "LATERAL (SELECT " + outputs + " FROM ",
+  /** Makes the printed {@code item} a subquery, whose select list keeps the result as one value. */
+  private static void spellCompositeColumn(
+      ViewDefinition definition, FromItem.Function item, FromItem.Alias alias, List<String> names) {
+    String columns =
         FromBinder.applyColumnAliases(alias.name(), names, alias.columns()).stream()
             .map(Identifiers::quoteIfNeeded)
-            .collect(
-                Collectors.joining(
-                    ", ",
-                    " " + innerAlias + ") " + Identifiers.quoteIfNeeded(alias.name()) + "(",
-                    ")")));
+            .collect(Collectors.joining(", ", Identifiers.quoteIfNeeded(alias.name()) + "(", ")"));
+    definition.wrapFunction(
+        item,
+        item.withOrdinality()
+            ? "LATERAL (SELECT *, row_number() OVER () FROM (SELECT "
+            : "LATERAL (SELECT ",
+        (item.withOrdinality() ? ") \"?row?\") " : ") ") + columns);
   }
 
   /**
