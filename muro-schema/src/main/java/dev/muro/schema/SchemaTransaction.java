@@ -481,6 +481,13 @@ public final class SchemaTransaction {
                         new DataChanges(store, transaction).recordDataChanges(before, after),
                         dropped.spans())
                     .withVersion(version)));
+    boolean hasRevocations = Revocations.existBetween(before, after);
+    if ((hasRevocations || !fencedSpans.isEmpty()) && store.getTopology().isVersionActive(9)) {
+      // An older transaction may have taken the lock. After this read, every later holder knows of
+      // the fences. It precedes writeCatalog, whose buffered value would serve it.
+      rewrites.announceVersion(version);
+      var _ = store.lockCatalog(transaction);
+    }
     // Precedes the lock on the version, which the readers of the views need for their commits.
     ViewLocks.recordChange(transaction, FencedSpans.listChangedViews(before, after), version);
     store.writeCatalog(transaction, result);
@@ -488,7 +495,6 @@ public final class SchemaTransaction {
       dropped.checkUnused(after);
       DroppedSpanCollector.recordSpans(transaction, dropped);
     }
-    boolean hasRevocations = Revocations.existBetween(before, after);
     if (hasRevocations) {
       rewrites.fenceAllGroups(version, transaction);
     }

@@ -195,11 +195,13 @@ public final class OpenTransactions {
   }
 
   public TransactionCounts recordAnnouncement(RewriteProtocol.AnnounceFence fence) {
-    announcedFence =
-        new AnnouncedFence(
-            fence.version(),
-            fence.spans(),
-            clock.getMonotonicNanos() + ANNOUNCEMENT_LIFETIME.toNanos());
+    if (!fence.spans().isEmpty()) {
+      announcedFence =
+          new AnnouncedFence(
+              fence.version(),
+              fence.spans(),
+              clock.getMonotonicNanos() + ANNOUNCEMENT_LIFETIME.toNanos());
+    }
     return new TransactionCounts(Counts.NONE, highestTimestamp.get());
   }
 

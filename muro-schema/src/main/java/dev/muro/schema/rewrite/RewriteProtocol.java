@@ -28,7 +28,8 @@ public final class RewriteProtocol {
 
   /**
    * An uncommitted change is about to fence {@code spans} with {@code version}. The receiver's
-   * later snapshots of them wait for that version. The answer is {@link TransactionCounts}.
+   * later snapshots of them wait for that version. Without spans, it only records the version. The
+   * answer is {@link TransactionCounts}.
    */
   public record AnnounceFence(long version, List<Span> spans) implements Request {}
 

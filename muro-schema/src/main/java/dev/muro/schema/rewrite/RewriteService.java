@@ -225,6 +225,11 @@ public final class RewriteService implements LayoutRewriter {
     }
   }
 
+  /** Makes the reachable nodes record that a change may fence with {@code version}. Blocks. */
+  public void announceVersion(long version) {
+    context.countTransactions(new RewriteProtocol.AnnounceFence(version, List.of()));
+  }
+
   /**
    * Fences {@code spans} with {@code version}, which {@code transaction} must commit at once. The
    * snapshots that are open at reachable nodes are spared. Blocks.

@@ -15,7 +15,6 @@ import dev.muro.net.Service;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.simenv.SimulatedDisk;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
@@ -223,32 +222,44 @@ class BlockedWorkTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "abandoned-fence-blocks-readers", message = "the read has ended")
   void lateFenceKeepsNoReaderBehindAnOpenMigration() {
     cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
-    cluster.await(beginWriter(0, "CREATE TABLE other (id int)", 0));
-    // The step that a migration still takes after it has lost the catalog's lock.
-    cluster.await(
-        cluster.submitTask(
-            0,
-            node -> {
-              node.getData()
-                  .rewrites()
-                  .fenceBeforeCommit(
-                      node.getCatalog().getTable("notes").listSpans(),
-                      node.getCatalog().version() + 1,
-                      node.getData().client().begin(KvClient.ANY_SCHEMA_VERSION, null));
-              return true;
-            }));
+    cluster.runStatement(0, "CREATE TABLE versions (id int PRIMARY KEY, value int)");
+    cluster.runStatement(0, "INSERT INTO versions VALUES (1, 1)");
+    String query = "SELECT body FROM notes WHERE id = 1";
+    // The older migration requests the lock at each step of the younger one's commit.
+    for (int delayMillis = 0; delayMillis < 600; delayMillis += 20) {
+      EngineTransaction older = cluster.await(beginWriter(0, "UPDATE versions SET id = 1", 0));
+      String change = "ALTER TABLE notes ADD column_" + delayMillis + " text";
+      CompletableFuture<?> younger =
+          cluster.submitTask(
+              1,
+              node ->
+                  SqlSession.runTransaction(
+                      node, false, change, "UPDATE versions SET value = 2 WHERE id = 1"));
+      cluster.getSimulation().runFor(Duration.ofMillis(delayMillis));
+      cluster.await(
+          cluster.submitTask(
+              0, node -> SqlSession.executeStatement(node, older, "CREATE TABLE other (id int)")));
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
 
-    CompletableFuture<?> read =
-        cluster.submitTask(
-            2,
-            node -> SqlSession.runTransaction(node, true, "SELECT body FROM notes WHERE id = 1"));
-    cluster.getSimulation().runFor(TIMEOUT);
+      List<CompletableFuture<?>> reads =
+          List.of(
+              cluster.submitTask(2, node -> SqlSession.runTransaction(node, true, query)),
+              cluster.submitTask(1, node -> SqlSession.runTransaction(node, true, query, query)));
+      cluster.getSimulation().runFor(Duration.ofSeconds(2));
 
-    assertThat(read.isDone()).as("the read has ended").isTrue();
-    cluster.await(read);
+      assertThat(reads).as("delay of %d ms", delayMillis).allMatch(CompletableFuture::isDone);
+      reads.forEach(cluster::await);
+      cluster.await(
+          cluster.submitTask(
+              0,
+              _ -> {
+                older.rollback();
+                return true;
+              }));
+      cluster.await(younger);
+    }
   }
 
   /** Leaves a transaction open after {@code sql} and a COPY of {@code rowCount} rows to "loads". */

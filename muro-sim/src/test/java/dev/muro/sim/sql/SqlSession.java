@@ -183,6 +183,13 @@ final class SqlSession implements StatementContext {
     return session.runWithReplays(readOnly, true, List.of(sql));
   }
 
+  /** Executes {@code sql} in the open {@code transaction}, and returns that. Blocks. */
+  static EngineTransaction executeStatement(
+      SqlNode node, EngineTransaction transaction, String sql) {
+    new SqlSession(node).executeStatements(transaction, List.of(sql), true);
+    return transaction;
+  }
+
   /** Begins a writer with the present catalog. The result executes one statement and commits. */
   static Consumer<String> beginWriter(SqlNode node) {
     SqlSession session = new SqlSession(node);
