@@ -265,21 +265,25 @@ class ExecutionTest {
   }
 
   @Test
-  void suspendedQueriesReleaseTheMemoryOfOtherNodesAndResume() {
+  void suspendedQueriesReleaseTheMemoryOfOtherNodesAndResume() throws InterruptedException {
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     String wideJoin =
         LARGE_RESULT.replaceAll("(\\w\\.counterparty_id)", "lpad($1::text, 500, '0')");
-    MemoryPool pool;
-    do {
+    // A third query would exceed the memory of the gateway.
+    for (int index = 0; index < 2; index++) {
       cursors.add(cluster.open(cluster.plan(wideJoin), () -> {}));
       assertThat(cursors.getLast().nextRow()).isNotNull();
-      pool =
-          cluster.engines.stream()
-              .skip(1)
-              .map(engine -> engine.getTaskService().getMemoryPool())
-              .max(Comparator.comparingLong(MemoryPool::getReservedBytes))
-              .orElseThrow();
-    } while (pool.getReservedBytes() < pool.getTaskShareBytes() * 3 / 2);
+    }
+    MemoryPool pool =
+        cluster.engines.stream()
+            .skip(1)
+            .map(engine -> engine.getTaskService().getMemoryPool())
+            .max(Comparator.comparingLong(MemoryPool::getReservedBytes))
+            .orElseThrow();
+    // The tasks fill their buffers after the first row.
+    while (pool.getReservedBytes() < pool.getTaskShareBytes() * 3 / 2) {
+      Thread.sleep(10);
+    }
 
     // Together they need more than the suspended queries leave.
     try (MemoryAccount first = new MemoryAccount(pool);
