@@ -1,4 +1,4 @@
-# After a failed commit of a migration, the next one blocked plain queries
+# After a failed commit of a migration, the next one blocked plain queries (partly open)
 
 - **Found by:** the tester of clients.
 - **Symptom:** A migration's commit got 40001, and its retry stayed open. Queries of the changed table, or of all after a replaced routine, waited until it ended.
@@ -10,5 +10,7 @@
   Confirming the lock alone only narrows that window. The commit now first makes all nodes record its version, with an announcement that has no spans and so holds up no snapshot, and then reads the catalog with the lock again.
   If it has lost the lock, it fails or waits there, before any fence. Whoever gets the lock after that read knows the version.
 - **Cost:** A commit that fences takes one more round to all nodes, up to 1 s beside a paused one, and one to the system group. If it then fails before its fences, the next migration commits an empty version.
-- **Limit:** A node that has missed the announcement, as in a restart, knows the version only once a fence has rejected one of its requests. The second fix needs protocol version 9, since an older node would take the empty announcement for a real one.
-- **Test:** `BlockedWorkTest.nextMigrationKeepsNoReaderAtTheFenceOfTheLastOne` and `lateFenceKeepsNoReaderBehindAnOpenMigration`.
+- **Regression, fixed:** The first fix waited for the version's commit without a bound. If the fencing change still ran, and waited for a row of the waiter, both hung, and no detector saw the cycle.
+  The wait now lasts 2 s, and the lock is released at most three times (`migrationThatLocksARowDoesNotDeadlockWithAFencedOne`).
+- **Open,** both shown by testers on real processes, with no time for a fix: A node that has missed the announcement, as in a restart, knows the version only once a fence has rejected one of its requests. The second fix needs protocol version 9, since an older node would take the empty announcement for a real one.
+- **Test:** `BlockedWorkTest.nextMigrationKeepsNoReaderAtTheFenceOfTheLastOne` and `lateFenceKeepsNoReaderBehindAnOpenMigration`. `unannouncedFenceKeepsNoReaderBehindAnOpenMigration` is the expected failure.

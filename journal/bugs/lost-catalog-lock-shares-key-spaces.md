@@ -14,11 +14,14 @@ same key spaces. Only the commit validated the catalog, and that is unchanged af
 the catalog has changed. The commit of a new table with allowed sites takes an explicit lock on the catalog, and repeats the
 move of key spaces that have left.
 
-**Cost.** That commit needs one more request to the system group.
+**Second form,** from the tester of that fix: a request that created a table with allowed sites after the loss moved the other's committed rows there.
+It now reads the newest catalog before such a move, and fails if that has changed. A commit between that read and the move remains possible, and the allocator then moves the rows back.
+
+**Cost.** That commit needs one more request to the system group, and so does each change while the transaction has such a table.
 
 **Not covered.** The lock at the commit is an ordinary one before version 9, or after a speculative read, so it can still be
 lost during the commit. Reads of a snapshot (`ReadMode.Unvalidated`) and checks of conditions are not guarded. None of these
 was tried, nor was a leader change.
 
 **Test.** `UnlockedChangeTest.singleStatementThatLostTheCatalogLockReadsNoRowOfTheOther` and
-`requestThatLostTheCatalogLockCommitsAtItsAllowedSites`.
+`requestThatLostTheCatalogLockCommitsAtItsAllowedSites`, `requestThatLostTheCatalogLockMovesNoCommittedTable`.

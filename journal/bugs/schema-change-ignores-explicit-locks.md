@@ -16,3 +16,5 @@
 - **Limit:** An online rewrite waits for the holders at its start. Those that lock during it, or during one of the allocator's, get the 10 s of any open transaction, so that they cannot stall it.
 - **Cost:** One round to the table's leaders for each change, and one for the commit, from protocol 9 on.
 - **Tests:** `ExplicitLockTest.schemaChangeWaitsForAnExplicitLock` and the two after it, `changeOfAReferenceOrViewFailsNoHolder` and the three after it, `advisoryWaiterKeepsAnAwaitedLockOutsideACycle` and `handlerCatchesNoShortenedAdvisoryWait`.
+
+A tester under load showed that a replaced routine, which fences all tables, fails holders in the same way: 23 of 72 whose statements overlapped its commit. There was no time for a fix.

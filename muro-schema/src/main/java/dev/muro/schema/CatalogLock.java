@@ -7,6 +7,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.KvTransaction;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction's lock on the catalog, which it can release alone. */
 final class CatalogLock {
+  /** The change that has fenced may still run, and take the lock back after the first release. */
+  private static final int MAX_RELEASE_COUNT = 3;
+
   private final CatalogStore store;
   private final KvTransaction transaction;
   private final ReadMode mode;
@@ -36,16 +40,20 @@ final class CatalogLock {
    *
    * @param isForCommit whether no statement follows
    */
-  StoredCatalog acquireLock(boolean isForCommit) {
+  StoredCatalog acquireLock(boolean isForCommit, RewriteService rewrites) {
+    return acquireLock(isForCommit ? 0 : MAX_RELEASE_COUNT, rewrites);
+  }
+
+  private StoredCatalog acquireLock(int remainingReleaseCount, RewriteService rewrites) {
     AtomicReference<@Nullable StoredCatalog> result = new AtomicReference<>();
     RevocableReads granted =
         transaction.runRevocableReads(() -> result.set(store.lockCatalog(transaction, mode)));
     StoredCatalog locked = requireNonNull(result.get());
-    if (!isForCommit && store.hasAbandonedFence(locked)) {
+    if (remainingReleaseCount > 0 && store.hasAbandonedFence(locked)) {
       // The requests that it rejects would wait for as long as this transaction has the lock.
       granted.revoke();
-      store.awaitVersion(locked.catalog().version() + 1);
-      return acquireLock(false);
+      rewrites.getFencedVersions().awaitVersionBriefly(locked.catalog().version() + 1);
+      return acquireLock(remainingReleaseCount - 1, rewrites);
     }
     try {
       if (followsSavepoint) {

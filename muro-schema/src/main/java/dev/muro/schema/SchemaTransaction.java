@@ -120,7 +120,7 @@ public final class SchemaTransaction {
   public boolean tryLockCatalog(
       ReadMode mode, boolean isForCommit, Predicate<StoredCatalog> validator) {
     CatalogLock acquired = new CatalogLock(store, transaction, mode);
-    StoredCatalog locked = acquired.acquireLock(isForCommit);
+    StoredCatalog locked = acquired.acquireLock(isForCommit, rewrites);
     try {
       CatalogLock.checkNotRestoring(locked);
       // The lock can be lost without notice, so the fences of a concurrent change must still apply.
@@ -485,7 +485,7 @@ public final class SchemaTransaction {
     if ((hasRevocations || !fencedSpans.isEmpty()) && store.getTopology().isVersionActive(9)) {
       // An older transaction may have taken the lock. After this read, every later holder knows of
       // the fences. It precedes writeCatalog, whose buffered value would serve it.
-      rewrites.announceVersion(version);
+      rewrites.getFencedVersions().announceVersion(version);
       var _ = store.lockCatalog(transaction);
     }
     // Precedes the lock on the version, which the readers of the views need for their commits.
@@ -538,6 +538,15 @@ public final class SchemaTransaction {
         .forEach(table -> usedSpans.addAll(table.listSpans()));
     AllowedSitePlacer placer = rewrites.createPlacer(catalog);
     List<TableDescriptor> tables = streamChangedTables(catalog, current.catalog()).toList();
+    Set<Span> newSpans =
+        Set.copyOf(KeySpaceReserver.listUnreservedSpans(original.catalog(), catalog));
+    if (isLocked() && !placer.listConstrainedTables(newSpans).isEmpty()) {
+      // After a loss of the lock, another transaction can have committed rows in these key spaces.
+      store.refreshCache();
+      if (store.getCache().getCatalog().version() > original.catalog().version()) {
+        throw CatalogLock.createConflictError();
+      }
+    }
     placer.placeUncommitted(tables, original.catalog(), usedSpans, isLocked() ? constraints : null);
     current = current.withCatalog(catalog);
   }

@@ -442,6 +442,27 @@ class UnlockedChangeTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void requestThatLostTheCatalogLockMovesNoCommittedTable() throws Exception {
+    String creation =
+        "CREATE TABLE %s (id int PRIMARY KEY, CONSTRAINT muro_placement"
+            + " CHECK ('min_copies=3 allowed_sites=%s'::text IS NOT NULL));";
+    try (SqlClient migration = cluster.connectClient(2)) {
+      CompletableFuture<String> response =
+          startBlockedRequest(
+              migration,
+              "CREATE SCHEMA depot; SELECT pg_advisory_xact_lock(7);"
+                  + creation.formatted("depot.parts", "s0,s1,s2"));
+
+      runRequest(creation.formatted("vault", "s1,s2,s3") + "INSERT INTO vault VALUES (1); COMMIT");
+
+      assertThat(response.join()).doesNotContain("error ");
+      assertThat(executeSql("SELECT replica_sites FROM muro.fragments WHERE table_name = 'vault'"))
+          .isNotEmpty()
+          .allSatisfy(sites -> assertThat(sites).doesNotContain("s0"));
+    }
+  }
+
   /**
    * Returns once {@code sql} waits for the advisory lock 7 of an older transaction of the client.
    */

@@ -225,9 +225,8 @@ public final class RewriteService implements LayoutRewriter {
     }
   }
 
-  /** Makes the reachable nodes record that a change may fence with {@code version}. Blocks. */
-  public void announceVersion(long version) {
-    context.countTransactions(new RewriteProtocol.AnnounceFence(version, List.of()));
+  public FencedVersions getFencedVersions() {
+    return new FencedVersions(context);
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.muro.net.Service;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
@@ -219,6 +220,66 @@ class BlockedWorkTest {
     cluster.await(second);
     reads.forEach(cluster::await);
     assertThat(commit.isCompletedExceptionally()).isEqualTo(isFirstAborted);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "abandoned-fence-blocks-readers", message = "the read has ended")
+  void unannouncedFenceKeepsNoReaderBehindAnOpenMigration() {
+    cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
+    cluster.await(beginWriter(0, "CREATE TABLE other (id int)", 0));
+    // The node of the open migration has not heard of this version.
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node -> {
+              node.getData()
+                  .rewrites()
+                  .fenceBeforeCommit(
+                      node.getCatalog().getTable("notes").listSpans(),
+                      node.getCatalog().version() + 1,
+                      node.getData().client().begin(KvClient.ANY_SCHEMA_VERSION, null));
+              return true;
+            }));
+
+    CompletableFuture<?> read =
+        cluster.submitTask(
+            2,
+            node -> SqlSession.runTransaction(node, true, "SELECT body FROM notes WHERE id = 1"));
+    cluster.getSimulation().runFor(TIMEOUT);
+
+    assertThat(read.isDone()).as("the read has ended").isTrue();
+    cluster.await(read);
+  }
+
+  @Test
+  void migrationThatLocksARowDoesNotDeadlockWithAFencedOne() {
+    cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
+    cluster.runStatement(0, "CREATE TABLE versions AS SELECT 1 AS value");
+    for (int delayMillis = 0; delayMillis < 300; delayMillis += 20) {
+      EngineTransaction older = cluster.await(beginWriter(2, "TABLE versions FOR UPDATE", 0));
+      String change = "ALTER TABLE notes ADD column_" + delayMillis + " text";
+      CompletableFuture<?> younger =
+          cluster.submitTask(
+              0,
+              node ->
+                  SqlSession.runTransaction(node, false, change, "UPDATE versions SET value = 2"));
+      cluster.getSimulation().runFor(Duration.ofMillis(delayMillis));
+
+      CompletableFuture<?> creation =
+          cluster.submitTask(
+              2, node -> SqlSession.executeStatement(node, older, "CREATE TABLE other (id int)"));
+      cluster.getSimulation().runFor(Duration.ofSeconds(8));
+
+      assertThat(creation).as("delay of %d ms", delayMillis).isDone();
+      cluster.await(
+          cluster.submitTask(
+              2,
+              _ -> {
+                older.rollback();
+                return true;
+              }));
+      cluster.await(younger);
+    }
   }
 
   @Test
