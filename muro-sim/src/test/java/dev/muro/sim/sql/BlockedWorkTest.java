@@ -254,15 +254,18 @@ class BlockedWorkTest {
   @Test
   void migrationThatLocksARowDoesNotDeadlockWithAFencedOne() {
     cluster.runStatement(0, "CREATE TABLE loads (id int PRIMARY KEY, body text)");
-    cluster.runStatement(0, "CREATE TABLE versions AS SELECT 1 AS value");
-    for (int delayMillis = 0; delayMillis < 300; delayMillis += 20) {
-      EngineTransaction older = cluster.await(beginWriter(2, "TABLE versions FOR UPDATE", 0));
+    cluster.runStatement(0, "CREATE TABLE versions (id int PRIMARY KEY, value int)");
+    cluster.runStatement(0, "INSERT INTO versions VALUES (1, 1)");
+    for (int delayMillis = 0; delayMillis < 400; delayMillis += 10) {
+      EngineTransaction older =
+          cluster.await(beginWriter(2, "SELECT FROM versions WHERE id = 1 FOR UPDATE", 0));
       String change = "ALTER TABLE notes ADD column_" + delayMillis + " text";
       CompletableFuture<?> younger =
           cluster.submitTask(
               0,
               node ->
-                  SqlSession.runTransaction(node, false, change, "UPDATE versions SET value = 2"));
+                  SqlSession.runTransaction(
+                      node, false, change, "UPDATE versions SET value = 2 WHERE id = 1"));
       cluster.getSimulation().runFor(Duration.ofMillis(delayMillis));
 
       CompletableFuture<?> creation =
