@@ -13,4 +13,5 @@
 - **Regression, fixed:** The first fix waited for the version's commit without a bound. If the fencing change still ran, and waited for a row of the waiter, both hung, and no detector saw the cycle.
   The wait now lasts 2 s, and the lock is released at most three times (`migrationThatLocksARowDoesNotDeadlockWithAFencedOne`).
 - **Open,** both shown by testers on real processes, with no time for a fix: A node that has missed the announcement, as in a restart, knows the version only once a fence has rejected one of its requests. The second fix needs protocol version 9, since an older node would take the empty announcement for a real one.
+- **Also open,** from the tester of the bounded wait: if the fencing change waits for a row of the next one, its replay fences again after each release, and the last lock is kept. 0c2ac4b6 blocks there too. No test has this trigger.
 - **Test:** `BlockedWorkTest.nextMigrationKeepsNoReaderAtTheFenceOfTheLastOne` and `lateFenceKeepsNoReaderBehindAnOpenMigration`. `unannouncedFenceKeepsNoReaderBehindAnOpenMigration` is the expected failure.
