@@ -15,4 +15,4 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Seen once, under load | A clean stop with a `statement_timeout` logs a `RejectedExecutionException` in `StatementTimer`, and a client of 0c2ac4b6 got XX000. A lock holder got 40001 "kept refusing the commit" during layout changes. Right after a restart of all nodes, two 57P03s took 6.3 and 7.3 s on saturated cores. |
 | Schema changes | Replacing a foreign key in one statement may skip the wait for its parent's writers. |
 | Upgrade | An earlier view's `to_json(f)` over `plain() f(c)` changed a key from `c` to `a`; it was not compared with PostgreSQL. `VoterEvidence` may refuse an upgrade over a merged group's outdated voters. |
-| Tests | `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |
+| Tests | On saturated cores, `LostDataCommandTest` once waited in vain for exactly two blocked groups; the cause is not known. `ExpressionRoundTripTest` timed out with 15 and 40 seeds. A second test cluster could take the ports of a stopped node. |
