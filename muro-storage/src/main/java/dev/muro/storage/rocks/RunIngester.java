@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -151,9 +152,16 @@ final class RunIngester {
       if (hasUnflushedRun) {
         flushMemtables();
       }
-      RocksStore.moveFilesInto(database, files);
+      moveFilesIntoDatabase(files);
     } finally {
       ingestionLock.unlock();
+    }
+  }
+
+  private void moveFilesIntoDatabase(List<String> files) throws RocksDBException {
+    try (IngestExternalFileOptions ingestion =
+        new IngestExternalFileOptions().setMoveFiles(true).setWriteGlobalSeqno(false)) {
+      database.ingestExternalFile(files, ingestion);
     }
   }
 
@@ -212,7 +220,7 @@ final class RunIngester {
     try (WriteOptions synced = new WriteOptions().setSync(true)) {
       database.put(synced, undoKey.unwrap(), run.range().end().unwrap());
     }
-    RocksStore.moveFilesInto(database, List.of(file.toString()));
+    moveFilesIntoDatabase(List.of(file.toString()));
     memtable.writeBatch(run.createRemainder(undoKey));
   }
 

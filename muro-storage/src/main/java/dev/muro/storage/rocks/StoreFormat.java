@@ -1,7 +1,9 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.FileChecks;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,6 +42,24 @@ final class StoreFormat {
     } else if (names.isEmpty()) {
       throw new IOException(
           "the store has no format file, like those of release 0.1.0; only data of release 0.2.0 or later can be opened");
+    }
+  }
+
+  /**
+   * RocksDB reports a missing manifest as an I/O error, which would not lead to a repair. Without
+   * CURRENT, it would create an empty database and delete the tables.
+   */
+  static void checkManifestExists(Path tables) throws IOException {
+    Path current = tables.resolve("CURRENT");
+    if (FileChecks.exists(current)) {
+      String name = Files.readString(current, StandardCharsets.ISO_8859_1).strip();
+      if (TransferFiles.listSorted(tables).stream()
+          .noneMatch(path -> name.equals(String.valueOf(path.getFileName())))) {
+        throw new CorruptDataException("the manifest that file " + current + " names is missing");
+      }
+    } else if (TransferFiles.listSorted(tables).stream()
+        .anyMatch(path -> path.toString().endsWith(".sst"))) {
+      throw new CorruptDataException("file " + current + " is missing");
     }
   }
 

@@ -1,6 +1,10 @@
 package dev.muro.storage.rocks;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -13,13 +17,31 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** Reads several keys, most of which are absent, in one call into RocksDB. */
-record RocksMultiGet(
-    RocksDB database,
-    FailureReporter failures,
-    ReferenceCount references,
-    ReadOptions readOptions) {
-  List<@Nullable Bytes> readValues(List<Bytes> keys) {
+/** Reads RocksDB with {@code readOptions}, and holds one of {@code references} meanwhile. */
+record RocksReader(
+    RocksDB database, FailureReporter failures, ReferenceCount references, ReadOptions readOptions)
+    implements StoreReader {
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    references.acquire();
+    try {
+      byte[] value = database.get(readOptions, key.unwrap());
+      return value == null ? null : Bytes.wrap(value);
+    } catch (RocksDBException e) {
+      throw failures.reportFailure("read of key " + key + " failed", e);
+    } finally {
+      references.release();
+    }
+  }
+
+  @Override
+  public StoreIterator openIterator(Span range, Direction direction) {
+    return new RocksRangeIterator(database, failures, references, readOptions, range, direction);
+  }
+
+  /** Looks up all of {@code keys}, most of which are absent, in one call into RocksDB. */
+  @Override
+  public List<@Nullable Bytes> getAll(List<Bytes> keys) {
     List<@Nullable Bytes> values = new ArrayList<>(keys.size());
     if (keys.isEmpty()) {
       return values;
@@ -32,9 +54,7 @@ record RocksMultiGet(
         values.add(
             switch (status.getCode()) {
               case NotFound -> null;
-              case Ok ->
-                  RocksStore.readValue(
-                      database, failures, references, readOptions, keys.get(index));
+              case Ok -> get(keys.get(index));
               default -> throw new RocksDBException(status);
             });
       }

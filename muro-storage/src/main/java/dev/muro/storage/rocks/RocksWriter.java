@@ -1,0 +1,82 @@
+package dev.muro.storage.rocks;
+
+import dev.muro.common.Span;
+import dev.muro.storage.buffer.NetWrites;
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+/**
+ * Makes every change to RocksDB, and keeps the absence filters and the load mode up to date. It
+ * takes no reference, because the store drains its buffer before it closes the database.
+ */
+final class RocksWriter implements AutoCloseable {
+  private final RocksDB database;
+  private final FailureReporter failures;
+  private final AbsenceFilters absenceFilters;
+  private final LoadMode loadMode;
+  private final CompactionBacklog backlog;
+  private final RunIngester runIngester;
+  private final BatchEncoder batchEncoder = new BatchEncoder();
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  /** Sorted runs are built with {@code options} in {@code transferDirectory}. */
+  RocksWriter(
+      RocksDB database,
+      Options options,
+      Path transferDirectory,
+      FailureReporter failures,
+      AbsenceFilters absenceFilters,
+      LoadMode loadMode) {
+    this.database = database;
+    this.failures = failures;
+    this.absenceFilters = absenceFilters;
+    this.loadMode = loadMode;
+    backlog = new CompactionBacklog(database);
+    runIngester = new RunIngester(database, options, transferDirectory, this::writeToMemtable);
+  }
+
+  /** Applies {@code writes} atomically. One call at a time. */
+  void writeBatch(NetWrites writes) {
+    try {
+      int ingestedBytes = runIngester.writeBatch(writes);
+      absenceFilters.recordWrites(writes::visitWrites);
+      loadMode.recordIngestion(ingestedBytes);
+      backlog.measureIfDue(System.nanoTime(), loadMode.getMaxLevel0FileCount());
+    } catch (RocksDBException e) {
+      throw failures.reportFailure("write failed: " + e.getMessage(), e);
+    }
+  }
+
+  private void writeToMemtable(NetWrites writes) throws RocksDBException {
+    try (org.rocksdb.WriteBatch nativeBatch =
+        new org.rocksdb.WriteBatch(batchEncoder.encodeBatch(writes))) {
+      database.write(writeOptions, nativeBatch);
+    }
+  }
+
+  /** Moves {@code files} into the database, atomically and durably. They lie in {@code ranges}. */
+  void ingestFiles(List<Path> files, List<Span> ranges) throws RocksDBException {
+    try {
+      runIngester.ingestImport(files.stream().map(Path::toString).toList());
+    } finally {
+      absenceFilters.clearRanges(ranges);
+    }
+  }
+
+  void setIngestsRuns(boolean isEnabled) {
+    runIngester.setEnabled(isEnabled);
+  }
+
+  boolean isCompactionBehind() {
+    return backlog.isExcessive();
+  }
+
+  @Override
+  public void close() {
+    writeOptions.close();
+  }
+}
