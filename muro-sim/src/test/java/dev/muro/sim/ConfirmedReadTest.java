@@ -198,9 +198,13 @@ class ConfirmedReadTest {
       case PEEK -> client.begin(1, null).peekValue(key).thenApply(result -> result.getValue());
       case TRANSACTION_SNAPSHOT, LOCKED, LEASED_IN_TRANSACTION -> {
         KvTransaction transaction = client.begin(1, null);
-        transaction.setReadPolicy(
-            path == ReadPath.TRANSACTION_SNAPSHOT ? ReadPolicy.SNAPSHOT : ReadPolicy.LOCK);
-        transaction.setLeasedReads(path == ReadPath.LEASED_IN_TRANSACTION);
+        transaction.setReadOptions(
+            transaction
+                .getReadOptions()
+                .withPolicy(
+                    path == ReadPath.TRANSACTION_SNAPSHOT ? ReadPolicy.SNAPSHOT : ReadPolicy.LOCK));
+        transaction.setReadOptions(
+            transaction.getReadOptions().withLeases(path == ReadPath.LEASED_IN_TRANSACTION));
         yield readKey(transaction, key)
             .thenCompose(value -> transaction.commit().thenApply(_ -> value));
       }

@@ -106,7 +106,7 @@ class FieldLockSimulationTest {
     void runTransaction() {
       long mask = FieldLock.toMask(readField);
       if (random.nextInt(4) == 0) {
-        transaction.allowSpeculativeReads();
+        transaction.setReadOptions(transaction.getReadOptions().withSpeculation());
       }
       ReadRequest request =
           random.nextBoolean()

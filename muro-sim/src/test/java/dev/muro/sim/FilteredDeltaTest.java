@@ -34,7 +34,7 @@ class FilteredDeltaTest {
   })
   void validationTestsEveryVersion(long matchingBalance, boolean writes, SqlState expected) {
     KvTransaction scanner = beginTransaction();
-    scanner.setReadPolicy(ReadPolicy.SNAPSHOT);
+    scanner.setReadOptions(scanner.getReadOptions().withPolicy(ReadPolicy.SNAPSHOT));
     cluster.await(
         scanner.read(
             List.of(
@@ -45,7 +45,7 @@ class FilteredDeltaTest {
                     1000,
                     ReadRequest.Scan.NO_ROWS,
                     encodeAmount(matchingBalance)))));
-    scanner.setReadPolicy(ReadPolicy.LOCK);
+    scanner.setReadOptions(scanner.getReadOptions().withPolicy(ReadPolicy.LOCK));
     Bytes newerKey = BankKeys.encodeLedgerKey(FAR_ACCOUNT + 1, 1);
     cluster.commitValue(FAR_LEADER, newerKey, 1);
     cluster.await(scanner.read(List.of(new ReadRequest.Get(newerKey))));

@@ -105,7 +105,7 @@ class LeasedReadTest {
   private KvTransaction beginTransaction() {
     KvTransaction transaction =
         cluster.getClient(HOME_NEIGHBOR).begin(KvClient.ANY_SCHEMA_VERSION, null);
-    transaction.setLeasedReads(true);
+    transaction.setReadOptions(transaction.getReadOptions().withLeases(true));
     return transaction;
   }
 

@@ -84,7 +84,7 @@ class PrepareChainTest {
     List.of(HOT_KEY, farKey).forEach(key -> predecessor.put(key, Bytes.EMPTY));
     CompletableFuture<Long> first = predecessor.commit();
     KvTransaction successor = beginAfterRead();
-    successor.setLeasedReads(true);
+    successor.setReadOptions(successor.getReadOptions().withLeases(true));
     cluster.await(
         successor.read(
             List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(BankFixture.QUIET_ACCOUNT)))));
@@ -152,7 +152,7 @@ class PrepareChainTest {
   private KvTransaction beginAfterRead() {
     KvTransaction transaction =
         cluster.getClient(HOME_NEIGHBOR).begin(KvClient.ANY_SCHEMA_VERSION, null);
-    transaction.allowSpeculativeReads();
+    transaction.setReadOptions(transaction.getReadOptions().withSpeculation());
     cluster.await(transaction.readForUpdate(List.of(new ReadRequest.Get(HOT_KEY))));
     return transaction;
   }

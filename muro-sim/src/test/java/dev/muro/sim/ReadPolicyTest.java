@@ -24,7 +24,7 @@ class ReadPolicyTest {
 
   @Test
   void idleReaderAdmitsAWriterAndKeepsItsSnapshot() {
-    reader.setReadPolicy(ReadPolicy.SNAPSHOT);
+    reader.setReadOptions(reader.getReadOptions().withPolicy(ReadPolicy.SNAPSHOT));
     assertThat(cluster.await(readBalance(HOME_ACCOUNT))).isEqualTo(1000);
     var transfer = runFarTransfer();
     assertThat(cluster.measureDuration(transfer).toMillis()).isLessThan(170);
@@ -37,20 +37,20 @@ class ReadPolicyTest {
 
   @Test
   void writeAfterAChangedReadFails() {
-    reader.setReadPolicy(ReadPolicy.SNAPSHOT);
+    reader.setReadOptions(reader.getReadOptions().withPolicy(ReadPolicy.SNAPSHOT));
     cluster.await(readBalance(HOME_ACCOUNT));
     cluster.await(runFarTransfer());
-    reader.setReadPolicy(ReadPolicy.LOCK);
+    reader.setReadOptions(reader.getReadOptions().withPolicy(ReadPolicy.LOCK));
     reader.put(BankKeys.encodeLedgerKey(BankFixture.NEAR_ACCOUNT, 99), BankKeys.encodeAmount(0));
     assertThat(cluster.awaitSqlState(reader.commit())).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   @Test
   void lockedReadThatContradictsTheSnapshotIsNotConfirmed() {
-    reader.setReadPolicy(ReadPolicy.SNAPSHOT);
+    reader.setReadOptions(reader.getReadOptions().withPolicy(ReadPolicy.SNAPSHOT));
     cluster.await(readBalance(HOME_ACCOUNT));
     cluster.await(runFarTransfer());
-    reader.setReadPolicy(ReadPolicy.LOCK);
+    reader.setReadOptions(reader.getReadOptions().withPolicy(ReadPolicy.LOCK));
     cluster.await(readBalance(FAR_ACCOUNT));
     assertThat(cluster.awaitSqlState(reader.confirmReads()))
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);

@@ -30,6 +30,7 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.types.EvaluationContext;
@@ -166,14 +167,13 @@ public final class ReadWriteTransaction extends AbstractTransaction
       catalog.recordExecution(statement, context.getEvaluationContext());
       boolean hasSchemaChanges = catalog.findChanges() != null;
       // An open locking cursor goes on reading after this statement.
-      current.setLeasedReads(
+      boolean allowsLeases =
           attemptCount <= MAX_LEASED_ATTEMPT_COUNT
               && !hasSchemaChanges
               && !plan.sharesLocks()
-              && !replacedRows.isActive());
-      if (deferChecks && !hasSchemaChanges) {
-        current.allowSpeculativeReads();
-      }
+              && !replacedRows.isActive();
+      ReadOptions reads = current.getReadOptions().withLeases(allowsLeases);
+      current.setReadOptions(deferChecks && !hasSchemaChanges ? reads.withSpeculation() : reads);
       if (plan.callsRoutines()) {
         // A routine's notices can reach the client while it runs, and then no replay is possible.
         verifyDeferredWrites();
@@ -182,14 +182,14 @@ public final class ReadWriteTransaction extends AbstractTransaction
         deferredWrites = current.beginDeferredWrites();
       }
       beginsDeferredWrites = false;
-      current.setChecksOnly(plan.isBlindInsert());
+      current.setReadOptions(current.getReadOptions().withChecksOnly(plan.isBlindInsert()));
       // A function can report what it has read before its statement ends.
       retainedReadCount = statement.needsGateway() ? -1 : current.getReadCount();
       ResultCursor cursor;
       try {
         cursor = executePlan(statement, plan, current, deferChecks, context);
       } finally {
-        current.setChecksOnly(false);
+        current.setReadOptions(current.getReadOptions().withChecksOnly(false));
       }
 
       return createResult(statement, startedAtNanos, cursor);
@@ -341,8 +341,8 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   /** Continues the latest statement, with locking reads at the leaders. */
   NestedAccess resumeStatement() {
-    requireNonNull(transaction).setReadPolicy(ReadPolicy.LOCK);
-    transaction.setLeasedReads(false);
+    requireNonNull(transaction)
+        .setReadOptions(transaction.getReadOptions().withPolicy(ReadPolicy.LOCK).withLeases(false));
     return new NestedAccess(this, transaction, requireNonNull(lastContext));
   }
 
@@ -352,8 +352,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
       savepoints.setTransaction(transaction);
     }
-    transaction.setReadPolicy(policy);
-    transaction.setLeasedReads(false);
+    transaction.setReadOptions(transaction.getReadOptions().withPolicy(policy).withLeases(false));
     catalog.recordAccess(statement, transaction, policy == ReadPolicy.LOCK);
 
     return transaction;

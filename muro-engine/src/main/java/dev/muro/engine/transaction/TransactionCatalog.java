@@ -510,8 +510,8 @@ final class TransactionCatalog {
     if (reads.isEmpty()) {
       return;
     }
-    transaction.setReadPolicy(ReadPolicy.LOCK);
-    transaction.setLeasedReads(false);
+    transaction.setReadOptions(
+        transaction.getReadOptions().withPolicy(ReadPolicy.LOCK).withLeases(false));
     long lockedVersion = store.readVersion(transaction);
     StoredCatalog cached = store.getCache().getCurrent();
     if (!reads.areUnchangedIn(

@@ -154,7 +154,7 @@ public final class BankWorkload {
   public CompletableFuture<Long> runWitnessedTransfer(
       NodeId node, int from, int to, int witness, Transfer.Method method) {
     KvTransaction transaction = cluster.getClient(node).begin(VERSION, null);
-    transaction.setLeasedReads(true);
+    transaction.setReadOptions(transaction.getReadOptions().withLeases(true));
     return new Transfer(++lastTransferId, from, to, 1, witness, false, List.of(from, to), method)
         .run(transaction, history, cluster::getNowNanos);
   }
@@ -175,7 +175,7 @@ public final class BankWorkload {
   private CompletableFuture<Long> retrySpeculatively(
       KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
     KvTransaction transaction = client.begin(VERSION, previous);
-    transaction.allowSpeculativeReads();
+    transaction.setReadOptions(transaction.getReadOptions().withSpeculation());
     return transfer
         .run(transaction, history, cluster::getNowNanos)
         .exceptionallyCompose(
@@ -387,7 +387,7 @@ public final class BankWorkload {
   private CompletableFuture<Long> retryTransfer(
       KvClient client, Transfer transfer, @Nullable KvTransaction previous, int retryCount) {
     KvTransaction transaction = beginTransaction(client, previous);
-    transaction.setLeasedReads(previous == null);
+    transaction.setReadOptions(transaction.getReadOptions().withLeases(previous == null));
     if (running && transfer.id() % 16 == 3) {
       cluster.schedule(
           random.nextLong(200_000_000),
@@ -411,7 +411,10 @@ public final class BankWorkload {
 
   /** Computes the new balances from plain reads, as a client does that reads and then updates. */
   private CompletableFuture<Long> runAfterPlainReads(KvTransaction transaction, Transfer transfer) {
-    transaction.setReadPolicy(ReadPolicy.values()[random.nextInt(ReadPolicy.values().length)]);
+    transaction.setReadOptions(
+        transaction
+            .getReadOptions()
+            .withPolicy(ReadPolicy.values()[random.nextInt(ReadPolicy.values().length)]));
     return transfer.run(transaction, transaction, history, cluster::getNowNanos);
   }
 
@@ -453,8 +456,8 @@ public final class BankWorkload {
   private CompletableFuture<?> readUnderLocks(KvClient client, ReadPolicy policy) {
     long startNanos = cluster.getNowNanos();
     KvTransaction transaction = beginTransaction(client, null);
-    transaction.setReadPolicy(policy);
-    transaction.setLeasedReads(true);
+    transaction.setReadOptions(transaction.getReadOptions().withPolicy(policy));
+    transaction.setReadOptions(transaction.getReadOptions().withLeases(true));
     List<List<Integer>> rounds =
         List.of(List.of(random.nextInt(12)), List.of(12 + random.nextInt(ACCOUNT_COUNT - 12)))
             .subList(0, 1 + random.nextInt(2));
@@ -475,8 +478,8 @@ public final class BankWorkload {
   /** A read-write transaction that shows its client a total and then rolls back. */
   private CompletableFuture<?> sumUnderLocks(KvClient client, ReadPolicy policy) {
     KvTransaction transaction = beginTransaction(client, null);
-    transaction.setReadPolicy(policy);
-    transaction.setLeasedReads(true);
+    transaction.setReadOptions(transaction.getReadOptions().withPolicy(policy));
+    transaction.setReadOptions(transaction.getReadOptions().withLeases(true));
     List<Integer> accounts = listAccounts();
     Collections.shuffle(accounts, random);
     return readRounds(

@@ -71,7 +71,10 @@ public record Transfer(
                 .thenCompose(_ -> readAccounts(reader, selectRead(to), states))
             : readAccounts(reader, selectRead(from, to), states);
     return locked
-        .thenRun(() -> transaction.setReadPolicy(ReadPolicy.LOCK))
+        .thenRun(
+            () ->
+                transaction.setReadOptions(
+                    transaction.getReadOptions().withPolicy(ReadPolicy.LOCK)))
         .thenCompose(_ -> readWitness(transaction, states))
         .thenCompose(_ -> writeAccount(transaction, from, -amount, states))
         .thenCompose(_ -> writeAccount(transaction, to, amount, states))

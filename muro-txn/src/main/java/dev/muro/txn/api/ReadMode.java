@@ -13,7 +13,7 @@ public sealed interface ReadMode {
   /**
    * Takes locks that the client relies on. An older transaction waits for them, and they outlast
    * layout changes. If they are lost anyway, {@link KvTransaction#confirmReads} and the commit fail
-   * with 40001. After {@link KvTransaction#allowSpeculativeReads} they are ordinary locks.
+   * with 40001. With {@link ReadOptions#speculates} they are ordinary locks.
    */
   record Explicit() implements ReadMode {}
 

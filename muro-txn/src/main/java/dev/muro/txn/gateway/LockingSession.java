@@ -16,6 +16,7 @@ import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.PrivateScope;
 import dev.muro.txn.api.ReadMode;
+import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -51,10 +52,7 @@ final class LockingSession {
   private final ReservedConditions conditions = new ReservedConditions();
   private final TransactionSnapshot snapshot;
   final UncommittedKeys uncommittedKeys = new UncommittedKeys();
-  private volatile ReadPolicy policy = ReadPolicy.LOCK;
-  private volatile boolean usesLeases;
-  private volatile boolean speculates;
-  private volatile boolean checksOnly;
+  private volatile ReadOptions options = ReadOptions.DEFAULT;
   private boolean holdsContendedLock;
 
   /** Whether the running read asks for the transaction's first lock and no other. */
@@ -112,7 +110,7 @@ final class LockingSession {
               () -> new LockExclusion(gateway, owner, watchRunningRead()).excludeLocks(spans))
           .thenApply(_ -> List.of());
     }
-    if (!checksOnly) {
+    if (!options.checksOnly()) {
       reservations.recordRead();
     }
     return uncommittedKeys.guardRead(this, enqueueRound(round));
@@ -132,23 +130,15 @@ final class LockingSession {
   }
 
   /** Thread-safe. */
-  void setReadPolicy(ReadPolicy newPolicy) {
-    policy = newPolicy;
+  ReadOptions getReadOptions() {
+    return options;
   }
 
   /** Thread-safe. */
-  void setLeasedReads(boolean isAllowed) {
-    usesLeases = isAllowed;
-  }
-
-  /** Thread-safe. */
-  void allowSpeculativeReads() {
-    speculates = true;
-  }
-
-  /** Thread-safe. */
-  void setChecksOnly(boolean isEnabled) {
-    checksOnly = isEnabled;
+  void setReadOptions(ReadOptions newOptions) {
+    Invariants.check(
+        newOptions.speculates() || !options.speculates(), "speculative reads cannot be turned off");
+    options = newOptions;
   }
 
   /** Thread-safe. */
@@ -222,7 +212,13 @@ final class LockingSession {
 
   private PartLocker createPartLocker() {
     return new PartLocker(
-        gateway, owner, readSet, reservations, conditions, usesLeases, watchRunningRead());
+        gateway,
+        owner,
+        readSet,
+        reservations,
+        conditions,
+        options.allowsLeases(),
+        watchRunningRead());
   }
 
   CompletableFuture<Void> confirmReads() {
@@ -254,7 +250,7 @@ final class LockingSession {
 
   private CompletableFuture<Long> confirmLocksAndCommit(
       List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spill) {
-    policy = ReadPolicy.LOCK;
+    options = options.withPolicy(ReadPolicy.LOCK);
     snapshot.close();
     explicitLocks.streamReadIndexes().forEach(readSet::requireOriginalHolder);
     CommitPart whole = new CommitPart(writes, conditions, readSet.listCommitReads());
@@ -282,7 +278,7 @@ final class LockingSession {
       return CompletableFuture.completedFuture(readSet.getNewestTimestamp());
     }
     coordinator = new CommitCoordinator(gateway, owner, readSet, whole, spill, () -> cancelled);
-    CompletableFuture<Long> result = coordinator.start(usesLeases);
+    CompletableFuture<Long> result = coordinator.start(options.allowsLeases());
     deadlocks.startOperation(result);
     return result;
   }
@@ -350,7 +346,7 @@ final class LockingSession {
   void discardReads(int retainedCount) {
     interruptReads();
     // A later statement can reuse the results of early reads.
-    if (!speculates && !hasEnded()) {
+    if (!options.speculates() && !hasEnded()) {
       readSet.discardReads(Math.max(retainedCount, operationReadCount));
       explicitLocks.discardReads(readSet.getReadCount());
     }
@@ -426,7 +422,9 @@ final class LockingSession {
           requests,
           (route, reads, _) -> readGroup(route, round.withRequests(reads)));
     }
-    return speculates ? readSpeculatively(round.withMode(ReadMode.DEFAULT)) : startRead(round);
+    return options.speculates()
+        ? readSpeculatively(round.withMode(ReadMode.DEFAULT))
+        : startRead(round);
   }
 
   private CompletableFuture<List<ReadResult>> readSpeculatively(ReadRound round) {
@@ -460,13 +458,15 @@ final class LockingSession {
             .anyMatch(
                 route ->
                     !node.isInSameSite(route.leader())
-                        && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
+                        && (round.exclusive()
+                            || !options.allowsLeases()
+                            || leased.findHolder(route) == null));
   }
 
   /** Thread-safe. */
   boolean takesExplicitLocks(ReadMode mode) {
     return (mode instanceof ReadMode.Explicit || mode instanceof ReadMode.NoWait)
-        && !speculates
+        && !options.speculates()
         && gateway.node().isVersionActive(9);
   }
 
@@ -481,7 +481,7 @@ final class LockingSession {
     if (!exclusive) {
       return Request.LockedRead.Mode.SHARED;
     }
-    if (!speculates
+    if (!options.speculates()
         || !isDefault
         || readSet.getReadCount() + reads.size() > MAX_CHAINED_READ_COUNT
         || readSet.hasManyReads()
@@ -493,7 +493,7 @@ final class LockingSession {
 
   private CompletableFuture<List<ReadResult>> startRead(ReadRound round) {
     List<ReadRequest> requests = round.requests();
-    if (policy == ReadPolicy.SNAPSHOT) {
+    if (options.policy() == ReadPolicy.SNAPSHOT) {
       return snapshot.read(requests);
     }
     isOnlyLock = requests.size() == 1 && owner.getLockedGroups().isEmpty();
@@ -501,7 +501,7 @@ final class LockingSession {
         gateway.node(),
         requests,
         (route, reads, _) ->
-            usesLeases && !round.exclusive()
+            options.allowsLeases() && !round.exclusive()
                 ? readUnderLease(route, round.withRequests(reads).withMode(ReadMode.DEFAULT))
                 : readGroup(route, round.withRequests(reads)));
   }

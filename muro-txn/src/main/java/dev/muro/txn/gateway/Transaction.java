@@ -19,7 +19,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.PrivateScope;
 import dev.muro.txn.api.ReadMode;
-import dev.muro.txn.api.ReadPolicy;
+import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.StatementSnapshot;
@@ -449,23 +449,13 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public void setReadPolicy(ReadPolicy policy) {
-    session.setReadPolicy(policy);
+  public ReadOptions getReadOptions() {
+    return session.getReadOptions();
   }
 
   @Override
-  public void setLeasedReads(boolean isAllowed) {
-    session.setLeasedReads(isAllowed);
-  }
-
-  @Override
-  public void setChecksOnly(boolean checksOnly) {
-    session.setChecksOnly(checksOnly);
-  }
-
-  @Override
-  public void allowSpeculativeReads() {
-    session.allowSpeculativeReads();
+  public void setReadOptions(ReadOptions options) {
+    session.setReadOptions(options);
   }
 
   @Override
