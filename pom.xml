@@ -5,7 +5,7 @@
 
   <groupId>dev.muro</groupId>
   <artifactId>muro-parent</artifactId>
-  <version>0.5.0-dev</version>
+  <version>0.7.0-dev</version>
   <packaging>pom</packaging>
 
   <modules>

@@ -25,6 +25,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)
 - [Does the bank simulation find bugs?](transaction-simulation.md)
 - [v0.1.0](v0.1.0.md)
+- [Fixes by release](fixes-by-release.md)
 - [Weakened and contradictory promises](weakened-promises.md)
 - [Hunting two reported wrong answers](wrong-answer-hunt.md)
 

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.muro</groupId>
     <artifactId>muro-parent</artifactId>
-    <version>0.5.0-dev</version>
+    <version>0.7.0-dev</version>
   </parent>
   <artifactId>muro-engine</artifactId>
 

@@ -50,13 +50,11 @@ public record BackupContext(
     return catalogs.getTopology().getMembership().clusterId();
   }
 
-  /** Returns the sites for a manifest, once all nodes can read them. */
+  /** Returns the sites for a manifest. */
   Map<SiteId, String> mapSiteNames() {
     ClusterTopology topology = catalogs.getTopology();
     Map<SiteId, String> names = new TreeMap<>();
-    if (topology.isVersionActive(9)) {
-      topology.getAllSites().forEach(site -> names.put(site, topology.getSiteName(site)));
-    }
+    topology.getAllSites().forEach(site -> names.put(site, topology.getSiteName(site)));
     return names;
   }
 

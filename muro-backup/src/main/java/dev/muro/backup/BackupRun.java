@@ -321,7 +321,7 @@ final class BackupRun {
             List.of(),
             node.mapSiteNames());
     try {
-      repository.writeManifest(manifest, snapshots.usesMarkers());
+      repository.writeManifest(manifest);
     } catch (MuroException e) {
       // A node has written to another storage, or an expiry has passed this round.
       if (e.getSqlState() == SqlState.DATA_CORRUPTED) {

@@ -35,7 +35,6 @@ public final class BackupService {
   static final String ARCHIVE_KIND = "archive";
   private static final String RESTORE_KIND = "restore";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final int ENCRYPTION_PROTOCOL_VERSION = 9;
 
   /** Among the options of a restore job's location, marks a restore that named no time. */
   private static final String NEWEST_TIME_OPTION = "restores_newest_time";
@@ -95,7 +94,7 @@ public final class BackupService {
   public void takeSnapshot(BackupLocation location, Set<Bytes> fenceKeys) {
     checkNoRestore();
     findUnfinishedJob(SNAPSHOT_KIND, location.path()).ifPresent(earlier -> awaitEnd(earlier.id()));
-    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(encryptSecrets(location));
+    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(node.secrets().encryptSecrets(location));
     while (true) {
       JobRecord job = getJob(jobs.startJob(SNAPSHOT_KIND, location.path(), payload, fenceKeys));
       // A concurrent call may have started the job with another key.
@@ -118,7 +117,7 @@ public final class BackupService {
         .filter(earlier -> earlier.state() == JobState.REVERTING)
         .ifPresent(earlier -> awaitEnd(earlier.id()));
     Optional<JobRecord> running = findUnfinishedJob(ARCHIVE_KIND, ARCHIVE_KIND);
-    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(encryptSecrets(location));
+    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(node.secrets().encryptSecrets(location));
     if (running.isEmpty()) {
       awaitArchive(startOwnJob(ARCHIVE_KIND, payload, fenceKeys), 0);
       return;
@@ -144,12 +143,6 @@ public final class BackupService {
       // The password has changed. The snapshot of the repeated command checks its key.
       return running.path().equals(requested.path());
     }
-  }
-
-  private BackupLocation encryptSecrets(BackupLocation location) {
-    return node.catalogs().getTopology().isVersionActive(ENCRYPTION_PROTOCOL_VERSION)
-        ? node.secrets().encryptSecrets(location)
-        : location;
   }
 
   /** Returns once the job runs, and its archive has reached {@code timestamp}. */
@@ -195,10 +188,10 @@ public final class BackupService {
    */
   public Instant restoreBackup(
       BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
-    // Earlier versions cannot reject the clearing of a former owner.
-    node.catalogs().getTopology().requireActiveVersion(9, "a restore");
+
     BackupLocation source =
-        encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
+        node.secrets()
+            .encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
     RestoreJob.Request request =
         findUnfinishedJob(RESTORE_KIND, RESTORE_KIND)
             .filter(

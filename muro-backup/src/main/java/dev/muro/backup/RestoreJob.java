@@ -53,9 +53,6 @@ import java.util.function.Consumer;
  * clients see all or nothing. Each stage writes and clears with a schema version that only the
  * job's owner can obtain. The groups reject earlier versions from then on, so a delayed request of
  * an earlier stage or owner changes nothing.
- *
- * <p>The previous release can have started the job. Until the upgrade is finalized, it must be able
- * to read what the job stores, and the groups do not fence a clearing.
  */
 record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** The changes that are merged in memory, unless a single round has more. */
@@ -154,16 +151,12 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       constraints =
           new RestoredConstraints(
               node.catalogs().getTopology(), repository, chain, request.timestamp());
-      if (constraints.hasSiteNames()) {
-        node.catalogs().getTopology().requireActiveVersion(9, "a backup of protocol version 9");
-      }
+
       Checkpoint start = chooseStart(saved.orElseGet(() -> claimCluster(job, chain.snapshot())));
       if (start.fileCount() == 0 && start.timestamp() == start.snapshot().timestamp()) {
         // An emptied cluster still has its batches and the counters of its sequences. Without a
         // fence, a former owner's clearing could remove the rows that its successor has written.
-        if (isUpgradeFinalized()) {
-          clearAllRows(job);
-        }
+        clearAllRows(job);
         job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, RestoreJob::deleteDatabaseKeys);
         new GroupPlacer(node)
             .createGroups(job, snapshot.groups(), constraints.listKeySpaceConstraints());
@@ -199,22 +192,15 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     installCatalog(job, constraints);
   }
 
-  private boolean isUpgradeFinalized() {
-    return node.catalogs().getTopology().isVersionActive(9);
-  }
-
   private Checkpoint createInitialCheckpoint(ManifestName snapshot) {
-    return new Checkpoint(
-        snapshot, 0, snapshot.timestamp(), isUpgradeFinalized() ? node.getClusterId() : 0);
+    return new Checkpoint(snapshot, 0, snapshot.timestamp(), node.getClusterId());
   }
 
   /** Returns {@code saved}, or an initial checkpoint if a recovery may have lost its rows. */
   private Checkpoint chooseStart(Checkpoint saved) {
-    boolean isIntact =
-        isUpgradeFinalized()
-            ? saved.clusterId() == node.getClusterId()
-            : node.catalogs().getTopology().getMembership().predecessorIds().isEmpty();
-    return isIntact ? saved : createInitialCheckpoint(saved.snapshot());
+    return saved.clusterId() == node.getClusterId()
+        ? saved
+        : createInitialCheckpoint(saved.snapshot());
   }
 
   /** The allocator keeps the rows at the sites of {@code placements} until the restore ends. */
@@ -343,9 +329,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   private void clearAllRows(JobContext job) {
     long version = clearSpans(job, List.of(Span.USER));
-    if (!isUpgradeFinalized()) {
-      return;
-    }
+
     List<ClearedVersion> cleared = List.of(new ClearedVersion(version));
     node.catalogs()
         .changeCatalogAndKeys(

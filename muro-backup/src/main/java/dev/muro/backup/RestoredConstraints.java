@@ -86,11 +86,6 @@ final class RestoredConstraints {
     }
   }
 
-  /** Returns whether a manifest names the sites, as those of protocol version 9 do. */
-  boolean hasSiteNames() {
-    return !sourceSiteNames.isEmpty();
-  }
-
   /**
    * Returns the reserved key spaces that no catalog has. Their rows are those of open or undone
    * bulk loads, whose allowed sites the backup lacks, so the restore must not write them.

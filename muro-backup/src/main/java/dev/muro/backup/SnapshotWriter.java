@@ -9,20 +9,13 @@ import java.util.List;
 
 /** The lock and the manifest of the snapshots of job {@code jobId}. Methods block. */
 record SnapshotWriter(BackupContext node, BackupRepository repository, long jobId) {
-  /** From this version on, exporters know the markers of expiries, and expiries the receipts. */
-  private static final int MARKER_PROTOCOL_VERSION = 9;
-
-  boolean usesMarkers() {
-    return node.catalogs().getTopology().isVersionActive(MARKER_PROTOCOL_VERSION);
-  }
-
   SnapshotLock createLock(long timestamp) {
     return new SnapshotLock(node.getClusterId(), jobId, timestamp);
   }
 
   /** Also releases the locks that this cluster's earlier snapshots have left. */
   void acquireLock(long timestamp) {
-    repository.acquireLock(createLock(timestamp), usesMarkers());
+    repository.acquireLock(createLock(timestamp));
     releaseLocks(timestamp);
   }
 
@@ -41,8 +34,7 @@ record SnapshotWriter(BackupContext node, BackupRepository repository, long jobI
             List.of(),
             checkpoint.fileLists(),
             new GroupPlacer(node).describeGroups(),
-            node.mapSiteNames()),
-        usesMarkers());
+            node.mapSiteNames()));
     repository.releaseLock(createLock(checkpoint.timestamp()));
   }
 

@@ -94,8 +94,8 @@ final class VersionPin {
     if (previous.isReleased() || !node.stalls().shouldReleaseData(previous.firstNanos())) {
       return previous;
     }
-    // An owner of an earlier release would continue without the hold.
-    if (job.state() == JobState.PAUSED && node.catalogs().getTopology().isVersionActive(9)) {
+
+    if (job.state() == JobState.PAUSED) {
       releaseHold(job);
     }
     return new Observation(checkpoint, previous.firstNanos(), true);

@@ -67,16 +67,6 @@ public final class Constraints {
                     : key));
   }
 
-  /**
-   * Returns {@code catalog} without the declared order of the keys of the table {@code tableName}.
-   */
-  public static Catalog removeDeclaredOrder(Catalog catalog, String tableName) {
-    TableDescriptor table = catalog.getTable(tableName);
-    TableDescriptor reduced =
-        table.mapForeignKeys(key -> key.withRules(key.getRules().withDeclaredColumns(List.of())));
-    return reduced.equals(table) ? catalog : catalog.putTable(reduced);
-  }
-
   /** Returns the catalog that the rewrite for VALIDATE CONSTRAINT leads to. */
   public static Catalog validateConstraint(Catalog catalog, String tableName, String name) {
     TableDescriptor table = getTableWithConstraint(catalog, tableName, name);

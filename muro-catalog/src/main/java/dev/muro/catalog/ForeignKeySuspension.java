@@ -17,13 +17,6 @@ public final class ForeignKeySuspension {
     return !table.foreignKeys().isEmpty() || !catalog.listForeignKeysTo(table).isEmpty();
   }
 
-  /** Returns whether a foreign key of {@code catalog} is or was suspended. */
-  public static boolean isUsedIn(Catalog catalog) {
-    return catalog.tables().values().stream()
-        .flatMap(table -> table.foreignKeys().stream())
-        .anyMatch(key -> key.getRules().wasSuspended());
-  }
-
   /** Applies DISABLE or ENABLE TRIGGER ALL to the side of each key that is in {@code tableName}. */
   public static Catalog setSuspended(Catalog catalog, String tableName, boolean isSuspended) {
     int tableId = catalog.getIdleTable(tableName).id();

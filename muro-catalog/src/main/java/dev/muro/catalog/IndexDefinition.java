@@ -20,17 +20,6 @@ public record IndexDefinition(
     this(name, tableName, columns, unique, null, null);
   }
 
-  /** Returns this definition as protocol version 8 can store it. */
-  public IndexDefinition toVersion8() {
-    return new IndexDefinition(
-        name,
-        tableName,
-        columns,
-        unique,
-        predicate,
-        options == null ? null : options.withSpellings(List.of()).withCurrentMatches(false));
-  }
-
   /**
    * One key: the table's column {@code name}, or {@code expression}, for which {@code name} stands
    * in a generated index name.

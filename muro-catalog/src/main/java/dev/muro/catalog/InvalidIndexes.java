@@ -116,22 +116,11 @@ public final class InvalidIndexes {
   /** Gives {@code indexes} of {@code table} new key spaces, which a rewrite must fill. */
   public static Catalog replaceIndexes(
       Catalog catalog, TableDescriptor table, List<IndexDescriptor> indexes) {
-    return replaceIndexes(catalog, table, indexes, false);
-  }
-
-  /** As above. {@code isVersion9Active} tells that no earlier release will compute an entry. */
-  public static Catalog replaceIndexes(
-      Catalog catalog,
-      TableDescriptor table,
-      List<IndexDescriptor> indexes,
-      boolean isVersion9Active) {
     List<IndexDescriptor> result = new ArrayList<>();
     int keySpaceId = catalog.nextKeySpaceId();
     for (IndexDescriptor index : table.indexes()) {
       result.add(
-          indexes.contains(index)
-              ? (isVersion9Active ? index.withCurrentMatches() : index).withKeySpace(keySpaceId++)
-              : index);
+          indexes.contains(index) ? index.withCurrentMatches().withKeySpace(keySpaceId++) : index);
     }
     return catalog.putTable(table.withIndexes(result));
   }

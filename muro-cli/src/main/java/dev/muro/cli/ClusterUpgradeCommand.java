@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "upgrade",
     description =
-        "Restart the nodes of --dir on this build in turn, or give the data of 0.4.0 or earlier a member record.")
+        "Restart the nodes of --dir on this build in turn, or upgrade older data after a stop of all nodes.")
 final class ClusterUpgradeCommand implements Callable<Integer> {
   @Mixin HelpOption help = new HelpOption();
 
@@ -54,7 +54,10 @@ final class ClusterUpgradeCommand implements Callable<Integer> {
     } else if (cluster.directory == null
         || !absentTargets.isEmpty()
         || MembershipProtocol.describeNodes(session).responses().values().stream()
-            .anyMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
+            .anyMatch(
+                node ->
+                    node.state() == DirectoryState.UNSTAMPED
+                        || node.state() == DirectoryState.OUTDATED)) {
       membership = new ClusterCreation(session).upgradeCluster(absentTargets, acceptsDataLoss);
     } else {
       membership = MembershipProtocol.fetchMembership(session);

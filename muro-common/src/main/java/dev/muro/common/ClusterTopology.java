@@ -92,18 +92,21 @@ public final class ClusterTopology {
     return index.membership;
   }
 
-  /** Returns whether all members can read the messages and formats of protocol {@code version}. */
-  public boolean isVersionActive(int version) {
-    return getMembership().activeVersion() >= version;
+  /** Returns whether all members can read the messages and formats of {@code feature}. */
+  public boolean isActive(ClusterFeature feature) {
+    return getMembership().activeVersion() >= feature.getProtocolVersion();
   }
 
-  /** Fails with 55000 unless {@code version} is active, which {@code feature} needs. */
-  public void requireActiveVersion(int version, String feature) {
-    if (!isVersionActive(version)) {
+  /** Fails with 55000 unless {@code feature} is active. */
+  public void requireActive(ClusterFeature feature) {
+    if (!isActive(feature)) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "%s needs protocol version %d, but the cluster uses %d; run muro cluster upgrade --finalize"
-              .formatted(feature, version, getMembership().activeVersion()));
+              .formatted(
+                  feature.getDescription(),
+                  feature.getProtocolVersion(),
+                  getMembership().activeVersion()));
     }
   }
 

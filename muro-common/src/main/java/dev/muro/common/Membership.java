@@ -41,7 +41,7 @@ public record Membership(
   public static final int MAX_MEMBER_COUNT = 2000;
 
   /** The newest protocol version of this release. {@code FormatTest} pins its messages. */
-  public static final int NEWEST_VERSION = 9;
+  public static final int NEWEST_VERSION = 10;
 
   public Membership {
     predecessorIds = List.copyOf(predecessorIds);
@@ -155,6 +155,11 @@ public record Membership(
                 .formatted(member.name(), member.versions(), version));
       }
     }
+    return forceActiveVersion(version);
+  }
+
+  /** Raises the active version to {@code version}, whatever the members have registered. */
+  public Membership forceActiveVersion(int version) {
     return version <= activeVersion
         ? this
         : new Membership(clusterId, predecessorIds, epoch + 1, version, founderCount, members);

@@ -2,10 +2,7 @@ package dev.muro.jobs;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
-import dev.muro.common.BytesWriter;
-import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
-import dev.muro.common.Membership;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.KeyValue;
@@ -31,7 +28,6 @@ public final class JobAbortMarkers {
       new ReadRequest.Scan(Span.ofPrefix(PREFIX), false, Integer.MAX_VALUE, Integer.MAX_VALUE);
 
   private static final Bytes ALL_JOBS = Bytes.of(1);
-  private static final long IDS_PER_RECOVERY = 1_000_000_000;
 
   private final JobStore store;
 
@@ -42,25 +38,11 @@ public final class JobAbortMarkers {
     this.store = store;
   }
 
-  /**
-   * Returns the writes to the system group that abort the jobs of {@code kinds}.
-   *
-   * <p>Nodes of protocol 8 leave the markers in place, and start further jobs. So before version 9,
-   * those get identifiers from a new range, whose start is each marker's value.
-   *
-   * @param membership that of the recovered cluster
-   */
-  public static Map<Bytes, Bytes> createWrites(List<String> kinds, Membership membership) {
+  /** Returns the writes to the system group that abort the jobs of {@code kinds}. */
+  public static Map<Bytes, Bytes> createWrites(List<String> kinds) {
     Map<Bytes, Bytes> writes = new TreeMap<>();
-    Bytes value = ALL_JOBS;
-    if (!new ClusterTopology(membership).isVersionActive(9)) {
-      long firstId =
-          JobService.FIRST_GENERATED_ID + IDS_PER_RECOVERY * membership.predecessorIds().size();
-      value = new BytesWriter().writeLong(firstId).toBytes();
-      writes.put(JobStore.COUNTER_KEY, value);
-    }
     for (String kind : kinds) {
-      writes.put(createKey(kind), value);
+      writes.put(createKey(kind), ALL_JOBS);
     }
     return writes;
   }
@@ -93,6 +75,7 @@ public final class JobAbortMarkers {
     return true;
   }
 
+  /** A marker of protocol version 8 has the first job identifier that it does not cover. */
   private static boolean coversJob(KeyValue marker, JobRecord job) {
     return marker.key().equals(createKey(job.kind()))
         && (marker.value().equals(ALL_JOBS)

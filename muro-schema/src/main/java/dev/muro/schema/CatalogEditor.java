@@ -44,20 +44,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the catalog that a schema statement leads to. It touches no data.
  *
- * @param numbersForeignKeys whether all nodes can read the creation number and the declared order
- *     of a foreign key, and keep the OIDs of all objects and the newer options of indexes
  * @param oidSalt differs between statements
  */
 record CatalogEditor(
     Catalog catalog,
     ToDoubleFunction<TableDescriptor> tableSizes,
     Consumer<Notice> notices,
-    boolean numbersForeignKeys,
     long oidSalt) {
   RewriteTarget applyChange(BoundStatement.SchemaChange change) {
     Catalog edited = editCatalog(change);
     return new RewriteTarget(
-        numbersForeignKeys ? ObjectIdentifiers.assignOtherOids(catalog, edited, oidSalt) : edited,
+        ObjectIdentifiers.assignOtherOids(catalog, edited, oidSalt),
         change instanceof BoundStatement.AlterTable alter ? alter.fillValues() : Map.of());
   }
 
@@ -79,7 +76,7 @@ record CatalogEditor(
         catalog.getIdleTable(definition.tableName());
         yield ifNotExists && reportIfExisting(definition.name())
             ? catalog
-            : catalog.createIndex(numbersForeignKeys ? definition : definition.toVersion8());
+            : catalog.createIndex(definition);
       }
       case BoundStatement.AlterTable alter -> {
         alter.notices().forEach(notices);
@@ -150,9 +147,7 @@ record CatalogEditor(
     if (result.findTable(tableName).isEmpty()) {
       return result;
     }
-    return numbersForeignKeys
-        ? Constraints.numberNewForeignKeys(catalog, result, tableName)
-        : Constraints.removeDeclaredOrder(result, tableName);
+    return Constraints.numberNewForeignKeys(catalog, result, tableName);
   }
 
   /** Returns own keys for the tables that {@code change} keeps while it removes their parent. */

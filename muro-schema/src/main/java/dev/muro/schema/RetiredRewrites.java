@@ -29,7 +29,7 @@ public final class RetiredRewrites {
     try {
       Catalog finished = Rewrites.finish(catalog, job.id());
       Catalog target =
-          new CatalogEditor(finished, _ -> 0, _ -> {}, false, 0).applyChange(statement).catalog();
+          new CatalogEditor(finished, _ -> 0, _ -> {}, 0).applyChange(statement).catalog();
       return lacksTables(catalog, job, target);
     } catch (MuroException _) {
       // The statement itself reports that.

@@ -114,7 +114,7 @@ public final class SchemaChanger {
       }
       return result;
     }
-    return new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).applyChange(change).catalog();
+    return new CatalogEditor(catalog, tableSizes, _ -> {}, 0).applyChange(change).catalog();
   }
 
   /** Returns whether {@link #changeOnline} can run {@code change}. */
@@ -136,8 +136,7 @@ public final class SchemaChanger {
     }
     Catalog target;
     try {
-      target =
-          new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).applyChange(change).catalog();
+      target = new CatalogEditor(catalog, tableSizes, _ -> {}, 0).applyChange(change).catalog();
     } catch (MuroException _) {
       // The online rewrite decides under the catalog's lock.
       return false;
@@ -182,7 +181,7 @@ public final class SchemaChanger {
   private LayoutChange.ReclusterTables createDetachment(
       BoundStatement.SchemaChange change, Catalog catalog) {
     return new LayoutChange.ReclusterTables(
-        new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).listDetachments(change));
+        new CatalogEditor(catalog, tableSizes, _ -> {}, 0).listDetachments(change));
   }
 
   private static List<Span> listChangedSpans(Catalog catalog, Catalog target) {
@@ -224,11 +223,7 @@ public final class SchemaChanger {
               return recordDroppedColumns(
                   stored.catalog(),
                   new CatalogEditor(
-                          stored.catalog(),
-                          tableSizes,
-                          notices::add,
-                          store.getTopology().isVersionActive(9),
-                          rewrites.getMonotonicNanos())
+                          stored.catalog(), tableSizes, notices::add, rewrites.getMonotonicNanos())
                       .applyChange(change));
             },
             statement::get,

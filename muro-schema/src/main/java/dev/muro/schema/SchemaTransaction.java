@@ -101,7 +101,7 @@ public final class SchemaTransaction {
       ConstraintPublisher constraints) {
     this.constraints = constraints;
     this.sequences = sequences;
-    this.alterations = new SequenceAlterations(sequences, store.getTopology().isVersionActive(9));
+    this.alterations = new SequenceAlterations(sequences);
     this.store = store;
     this.rewrites = rewrites;
     this.transaction = transaction;
@@ -286,12 +286,7 @@ public final class SchemaTransaction {
   }
 
   private CatalogEditor createEditor(Catalog catalog, Consumer<BoundStatement.Notice> notices) {
-    return new CatalogEditor(
-        catalog,
-        tableSizes,
-        notices,
-        store.getTopology().isVersionActive(9),
-        rewrites.getMonotonicNanos());
+    return new CatalogEditor(catalog, tableSizes, notices, rewrites.getMonotonicNanos());
   }
 
   private void editSchema(BoundStatement.SchemaChange change, StatementContext context) {
@@ -355,17 +350,15 @@ public final class SchemaTransaction {
             ? new BoundStatement.SetLayout(set.change(), false)
             : null);
     if (change instanceof BoundStatement.TableRewrite) {
-      Catalog changed =
-          alterations.applyChanges(original.catalog(), current.catalog(), target.catalog());
-      rewriteTables(new RewriteTarget(changed, target.fillValues()), context);
+      alterations.applyChanges(original.catalog(), current.catalog(), target.catalog());
+      rewriteTables(target, context);
     } else if (!target.catalog().equals(current.catalog())) {
       Rewrites.checkNoConflict(current.catalog(), target.catalog());
-      Catalog changed =
-          alterations.applyChanges(original.catalog(), current.catalog(), target.catalog());
+      alterations.applyChanges(original.catalog(), current.catalog(), target.catalog());
       setCatalog(
           SchemaObjects.removeOrphans(
               ObjectIdentifiers.assignNewOids(
-                  current.catalog(), changed, rewrites.getMonotonicNanos())));
+                  current.catalog(), target.catalog(), rewrites.getMonotonicNanos())));
     }
     if (change instanceof BoundStatement.AlterTypes(TypeChange types, var _)
         && !types.conversions().isEmpty()) {
@@ -389,7 +382,7 @@ public final class SchemaTransaction {
   public void detachChildren(BoundStatement.SchemaChange change, StatementContext context) {
     Catalog catalog = current.catalog();
     List<LayoutChange.Recluster> changes =
-        new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).listDetachments(change);
+        new CatalogEditor(catalog, tableSizes, _ -> {}, 0).listDetachments(change);
     if (!changes.isEmpty()) {
       isUndone = false;
       changeLayout(new LayoutChange.ReclusterTables(changes), context);
@@ -482,7 +475,7 @@ public final class SchemaTransaction {
                         dropped.spans())
                     .withVersion(version)));
     boolean hasRevocations = Revocations.existBetween(before, after);
-    if ((hasRevocations || !fencedSpans.isEmpty()) && store.getTopology().isVersionActive(9)) {
+    if (hasRevocations || !fencedSpans.isEmpty()) {
       // An older transaction may have taken the lock. After this read, every later holder knows of
       // the fences. It precedes writeCatalog, whose buffered value would serve it.
       rewrites.getFencedVersions().announceVersion(version);

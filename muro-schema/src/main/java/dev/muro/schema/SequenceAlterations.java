@@ -1,7 +1,6 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.schema.sequence.SequenceAllocator;
 import java.util.ArrayList;
@@ -15,34 +14,22 @@ import java.util.concurrent.ThreadLocalRandom;
 final class SequenceAlterations {
   private final SequenceAllocator sequences;
 
-  /** Zero in protocol version 8, whose leaseholders do not tell revisions apart. */
-  private final long transactionId;
+  private final long transactionId = ThreadLocalRandom.current().nextLong() | 1;
 
   private final List<SequenceDescriptor> replacedDefinitions = new ArrayList<>();
 
   /** The catalog that other transactions had at the last change. */
   private Catalog lastCommitted = Catalog.EMPTY;
 
-  SequenceAlterations(SequenceAllocator sequences, boolean hasRevisions) {
+  SequenceAlterations(SequenceAllocator sequences) {
     this.sequences = sequences;
-    this.transactionId = hasRevisions ? ThreadLocalRandom.current().nextLong() | 1 : 0;
   }
 
-  /** Returns the catalog to store for {@code target}, whose sequences now continue their values. */
-  Catalog applyChanges(Catalog committed, Catalog current, Catalog target) {
-    if (transactionId != 0) {
-      lastCommitted = committed;
-      replacedDefinitions.addAll(
-          sequences.applyAlterations(committed, current, target, transactionId));
-      return target;
-    }
-    Catalog result =
-        SchemaObjects.mapObjects(
-            target,
-            object ->
-                object instanceof SequenceDescriptor sequence ? sequence.withRevision(0) : object);
-    var _ = sequences.applyAlterations(committed, current, result, 0);
-    return result;
+  /** Makes the sequences of {@code target} continue their values. Blocks. */
+  void applyChanges(Catalog committed, Catalog current, Catalog target) {
+    lastCommitted = committed;
+    replacedDefinitions.addAll(
+        sequences.applyAlterations(committed, current, target, transactionId));
   }
 
   /** Undoes the alterations of the definitions that {@code restored} has. Blocks. */

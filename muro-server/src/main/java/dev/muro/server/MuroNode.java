@@ -258,7 +258,7 @@ public final class MuroNode implements AutoCloseable {
                 limitCache(memory.getBlockCacheBytes()),
                 limitCache(memory.getRowCacheBytes()),
                 this::reportDamage));
-    store.setIngestsRuns(false);
+
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
     NodeIdentity identity = NodeIdentity.open(config, store, logDisk, directory.getAnchorFile());
     RecoveryService recovery =
@@ -308,8 +308,6 @@ public final class MuroNode implements AutoCloseable {
     NodeId nodeId = base.identity().getNodeId();
     ClusterTopology topology =
         new ClusterTopology(Objects.requireNonNull(base.identity().findMembership()));
-    // Only the stored member record keeps a release that ignores undo records from starting here.
-    store.setIngestsRuns(topology.isVersionActive(9));
     fatalErrors.attachTopology(topology);
     directory.recordClusterId(topology.getMembership().clusterId());
     executeUnlessClosed(() -> repair.monitorNode(topology));

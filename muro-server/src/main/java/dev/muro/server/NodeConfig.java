@@ -163,7 +163,7 @@ public record NodeConfig(
         tls,
         database,
         user,
-        membership.activeVersion() >= 9 ? PasswordVerifier.createVerifier(password) : password);
+        PasswordVerifier.createVerifier(password));
   }
 
   /** Returns the address in this node's own entry of {@code nodes}. */

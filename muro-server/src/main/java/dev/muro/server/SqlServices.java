@@ -155,8 +155,7 @@ public record SqlServices(
                     CompletableFuture.supplyAsync(
                         data.locks()::findHighestFenceVersion, environment.loop()))
             ::commitFencedVersion);
-    refreshTasks.put(
-        "indexes", new IndexRebuilder(catalog, data.rewrites(), topology)::startRebuilds);
+    refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
     refreshTasks.put("sequences", () -> sequences.retainCounters(catalog.getCatalog()));
     refreshTasks.put("sequence leases", () -> sequences.renewLeases(catalog.getCatalog()));

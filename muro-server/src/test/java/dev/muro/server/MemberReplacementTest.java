@@ -3,15 +3,8 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.common.Codec;
 import dev.muro.common.Member;
-import dev.muro.common.Membership;
-import dev.muro.common.NodeId;
-import dev.muro.net.netty.ClusterCertificates;
-import dev.muro.net.netty.TlsFiles;
-import dev.muro.net.operator.Operation;
 import dev.muro.server.membership.ClusterJoin;
-import dev.muro.server.membership.KeyReplacement;
 import dev.muro.server.membership.MemberDeparture;
 import dev.muro.server.membership.MembershipProtocol;
 import dev.muro.server.membership.NodeDescription;
@@ -47,20 +40,6 @@ class MemberReplacementTest {
       cluster.executeWhenAvailable(
           0, "CREATE TABLE accounts (id int PRIMARY KEY)", "INSERT INTO accounts VALUES (1)");
       assertThatThrownBy(() -> removeSite(cluster, "s2")).hasMessageContaining("still reaches it");
-      assertThatThrownBy(
-              () ->
-                  cluster
-                      .openSession()
-                      .call(
-                          "s0-1",
-                          new Operation<>(
-                              "store-membership",
-                              Codec.of(Membership.class),
-                              Codec.of(MembershipProtocol.NoContent.class)),
-                          MembershipProtocol.fetchMembership(cluster.openSession()),
-                          MembershipProtocol.WRITE_TIMEOUT))
-          .as("a revocation by the previous release's command")
-          .hasMessageContaining("the upgrade is finalized");
       cluster.getNode(2).closeAbruptly();
       cluster.getNode(1).closeAbruptly();
       cluster.getNode(0).closeAbruptly();
@@ -85,18 +64,13 @@ class MemberReplacementTest {
   /** The upgrade is not finalized, which it cannot be while a member is dead. */
   @Test
   void onlyOneOfTwoConcurrentRemovalsTakesAVoterOfAGroup() throws Exception {
-    try (TestCluster cluster = TestCluster.createAtVersion(directory, 5, 8);
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 5, 9);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.executeWhenAvailable(
           0,
           "CALL muro.pause_allocator()",
           "CREATE TABLE accounts (id int PRIMARY KEY)",
           "CALL muro.place_rows('accounts', NULL, NULL, 's2', 's2,s3,s4')");
-      TlsFiles files = TlsFiles.resolve(directory.resolve("new"), new NodeId(3));
-      ClusterCertificates.generateSelfSigned(files);
-      assertThatThrownBy(
-              () -> KeyReplacement.replaceKey(cluster.openSession(), "s3-1", files.certificate()))
-          .hasMessageContaining("needs protocol version 9");
       cluster.stopNode(3);
       cluster.stopNode(4);
       CyclicBarrier start = new CyclicBarrier(2);

@@ -3,7 +3,6 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
@@ -11,7 +10,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class SchemaChangeTest extends ClusterTestBase {
   @Test
@@ -119,23 +117,5 @@ class SchemaChangeTest extends ClusterTestBase {
     }
     assertThat(executeSql("SELECT * FROM rates")).containsExactly("1");
     executeSql("COMMIT");
-  }
-
-  /** Before protocol 9, an older transaction takes the lock away. */
-  @Test
-  void transactionThatLostTheCatalogLockReadsNoDroppedKeySpace(@TempDir Path directory)
-      throws Exception {
-    try (TestCluster earlier = TestCluster.createAtVersion(directory, 1, 8);
-        Connection older = earlier.connect(0);
-        Connection younger = earlier.connect(0)) {
-      TestCluster.executeSql(
-          older, "CREATE TABLE rates (id int PRIMARY KEY)", "INSERT INTO rates VALUES (1)");
-      TestCluster.executeSql(older, "BEGIN", "SELECT * FROM rates");
-      TestCluster.executeSql(
-          younger, "BEGIN", "CREATE TABLE IF NOT EXISTS rates (id int PRIMARY KEY)");
-      TestCluster.executeSql(older, "TRUNCATE rates", "INSERT INTO rates VALUES (2)", "COMMIT");
-      assertThatThrownBy(() -> TestCluster.executeSql(younger, "SELECT count(*) FROM rates"))
-          .hasFieldOrPropertyWithValue("SQLState", "40001");
-    }
   }
 }

@@ -14,7 +14,6 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.BytesWriter;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -28,7 +27,6 @@ import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
-import dev.muro.types.RowCodec;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
@@ -37,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,26 +184,10 @@ class TableBackfillTest {
         store.listEntries(
             StorageKeys.createSpan(table.shadow().table().layout().getKeySpaceId(1, 1)));
     assertThat(movedDocuments).hasSize(ROW_COUNT / 10);
-    for (TableBackfill.Pass pass :
-        List.of(TableBackfill.Pass.CHECKSUM_TABLE, TableBackfill.Pass.CHECKSUM_SHADOW)) {
-      List<Long> checksums = new ArrayList<>();
-      new RowChecksums(new TableBackfill(catalog, table, pass), /* readsWholeRows= */ true)
-          .readBatch(store, StorageKeys.ALL_SUFFIXES, checksums::add);
-      assertThat(checksums).hasSize(ROW_COUNT).contains(computeWholeRowChecksum(0L, 0L, "text 0"));
-    }
 
     store.delete(movedDocuments.getFirst().key());
     assertThatThrownBy(() -> RowChecksums.verifyShadow(catalog, table, store, () -> {}))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED);
-  }
-
-  /** As the nodes of protocol version 8 compute it, which may run the other pass. */
-  private static long computeWholeRowChecksum(Object... row) {
-    BytesWriter writer = new BytesWriter();
-    RowCodec.writeRow(writer, row, row.length);
-    CRC32C checksum = new CRC32C();
-    checksum.update(writer.toBytes().unwrap());
-    return checksum.getValue() + 1;
   }
 
   @Test

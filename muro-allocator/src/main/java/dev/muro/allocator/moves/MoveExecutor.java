@@ -157,11 +157,7 @@ public final class MoveExecutor {
     MoveSubject subject =
         MoveSubject.describeDecision(decision, directory.getLayout(), catalog.get());
     MoveRecord move =
-        MoveRecord.start(
-            nextMoveId++,
-            decision,
-            topology.isVersionActive(9) ? subject : subject.omitSpans(),
-            environment.clock().getWallNanos());
+        MoveRecord.start(nextMoveId++, decision, subject, environment.clock().getWallNanos());
     LOG.info("move {} of group {}: {}", move.moveId(), decision.groupId(), decision.reason());
     ownedMoveIds.add(move.moveId());
     CompletableFuture<Void> insertion = store.insertMove(move, runningMoves::containsKey);

@@ -74,10 +74,6 @@ public record MoveSubject(String relationNames, String rowRanges, @AddedField Li
         truncateText(String.join(",", names)), truncateText(ranges.toString()), spans);
   }
 
-  MoveSubject omitSpans() {
-    return new MoveSubject(relationNames, rowRanges, List.of());
-  }
-
   private static String truncateText(String text) {
     return text.length() <= MAX_LENGTH
         ? text

@@ -83,17 +83,11 @@ public final class BackupRepository implements AutoCloseable {
     }
   }
 
-  /**
-   * Fails with XX001 unless this process sees all files of {@code manifest}.
-   *
-   * @param writesReceipt false while an expiry can be of a release that would leave it behind
-   */
-  public void writeManifest(Manifest manifest, boolean writesReceipt) {
+  /** Fails with XX001 unless this process sees all files of {@code manifest}. */
+  public void writeManifest(Manifest manifest) {
     checkPresent(manifest);
     objects.writeObject(manifest.getName().toString(), Manifest.CODEC.encode(manifest));
-    if (writesReceipt) {
-      objects.writeMarker(manifest.getName().formatName(ManifestName.RECEIPT_DIRECTORY));
-    }
+    objects.writeMarker(manifest.getName().formatName(ManifestName.RECEIPT_DIRECTORY));
   }
 
   /** Deletes the receipt of a manifest of changes, once a later one proves that it has existed. */
@@ -217,16 +211,14 @@ public final class BackupRepository implements AutoCloseable {
   /**
    * Keeps {@link #expireBackups} from deleting the files that a snapshot is about to share, until
    * {@link #releaseLock}. Fails with 28P01 if other snapshots, complete or not, have another key.
-   *
-   * @param usesMarkers whether all exporters name their files as {@link BackupExpiry} requires.
-   *     Otherwise, and beside an expiry without a marker, this fails with 55006
+   * Fails with 55006 beside an expiry without a marker.
    */
-  public void acquireLock(SnapshotLock lock, boolean usesMarkers) {
+  public void acquireLock(SnapshotLock lock) {
     checkKey();
     objects.writeObject(lock.toString(), Bytes.EMPTY);
     checkKey();
     if (objects.containsObject(BackupExpiry.EXCLUSIVE_LOCK)
-        && (!usesMarkers || BackupExpiry.listMarkers(objects).isEmpty())
+        && BackupExpiry.listMarkers(objects).isEmpty()
         // An expiry that has ended meanwhile has deleted this lock before its marker.
         && objects.containsObject(BackupExpiry.EXCLUSIVE_LOCK)) {
       throw new MuroException(

@@ -66,7 +66,7 @@ class BackupExpiryTest {
   /** Takes a snapshot that has a file of the expiring one again. */
   private static void takeSnapshot(BackupRepository repository) {
     SnapshotLock lock = new SnapshotLock(1, 1, 30);
-    repository.acquireLock(lock, true);
+    repository.acquireLock(lock);
     writeManifest(repository, 1, 0, lock.timestamp(), "old", "newest");
     repository.releaseLock(lock);
   }
@@ -175,7 +175,7 @@ class BackupExpiryTest {
 
     assertThat(repository.expireBackups(99, Set.of())).isOne();
     repository.writeManifest(
-        new Manifest(1, 25, 35, List.of(unfinishedRound), List.of(), List.of(), Map.of()), true);
+        new Manifest(1, 25, 35, List.of(unfinishedRound), List.of(), List.of(), Map.of()));
     assertThat(repository.verifyFiles()).isEqualTo(5);
     assertThat(repository.expireBackups(40, Set.of(2L))).isZero();
     assertFailure("22023", () -> repository.expireBackups(99, Set.of(1L, 2L)));

@@ -72,8 +72,7 @@ class BackupRepositoryTest {
                 .toList(),
             List.of(),
             List.of(),
-            Map.of()),
-        true);
+            Map.of()));
   }
 
   static void assertFailure(String expectedState, Runnable action) {
@@ -90,7 +89,7 @@ class BackupRepositoryTest {
     writeManifest(repository, 1, 0, 20, "shared", "new");
     assertThat(repository.verifyFiles()).isEqualTo(5);
     assertThat(repository.findNewestChain(1)).contains(repository.listChains().getLast());
-    repository.acquireLock(LOCK, true);
+    repository.acquireLock(LOCK);
     assertFailure("55006", () -> repository.expireBackups(22, Set.of()));
     repository.releaseLock(LOCK);
     assertThat(repository.expireBackups(19, Set.of())).isZero();
@@ -128,15 +127,14 @@ class BackupRepositoryTest {
     assertFailure("28P01", openDirectory(Map.of())::verifyFiles);
     assertFailure(
         "28P01",
-        () -> openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY + "0")).acquireLock(LOCK, true));
+        () -> openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY + "0")).acquireLock(LOCK));
   }
 
   @Test
   void unfinishedFirstSnapshotDeterminesTheKey() {
-    openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY)).acquireLock(LOCK, true);
+    openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY)).acquireLock(LOCK);
 
-    assertFailure(
-        "28P01", () -> openDirectory(Map.of()).acquireLock(new SnapshotLock(1, 2, 60), true));
+    assertFailure("28P01", () -> openDirectory(Map.of()).acquireLock(new SnapshotLock(1, 2, 60)));
     assertThat(openDirectory(Map.of()).listLocks()).containsExactly(LOCK);
   }
 
@@ -192,8 +190,7 @@ class BackupRepositoryTest {
     DataFile.writeVersion(content, new KeyVersion(SystemKeys.CATALOG, 0, encoded.toBytes()));
     DataFile file = new DataFile(repository.writeSharedObject(content.toBytes()), Span.ALL, 1);
     writeManifest(repository, 1, 0, 10, SECRET_TEXT);
-    repository.writeManifest(
-        new Manifest(1, 0, 20, List.of(file), List.of(), List.of(), Map.of()), true);
+    repository.writeManifest(new Manifest(1, 0, 20, List.of(file), List.of(), List.of(), Map.of()));
 
     assertThatThrownBy(repository::verifyFiles).hasMessageContaining("during a restore");
     assertFailure("XX001", () -> repository.expireBackups(99, Set.of()));

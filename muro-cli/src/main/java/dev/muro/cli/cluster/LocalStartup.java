@@ -61,7 +61,8 @@ final class LocalStartup {
         && nodes.values().stream()
             .anyMatch(
                 node ->
-                    node.state() == DirectoryState.UNSTAMPED
+                    (node.state() == DirectoryState.UNSTAMPED
+                            || node.state() == DirectoryState.OUTDATED)
                         && (node.frozen() || !hasReadyNode()))) {
       new ClusterCreation(session).upgradeCluster(List.of());
       return Optional.empty();

@@ -47,10 +47,6 @@ public record DurationHistogram(List<Long> counts, @AddedField List<Long> fineCo
     return combineCounts(other, -1);
   }
 
-  public DurationHistogram omitFineCounts() {
-    return new DurationHistogram(counts, List.of());
-  }
-
   public long sumCounts() {
     return sumCounts(counts);
   }

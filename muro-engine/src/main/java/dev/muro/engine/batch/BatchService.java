@@ -221,7 +221,7 @@ public final class BatchService implements JobType {
             request.statement(),
             null,
             false,
-            constraint.isPresent() && services.catalogStore().getTopology().isVersionActive(9));
+            constraint.isPresent());
     saveRecord(context, batch);
     JobFence fence = context.getJob().getFence();
     clearChunks(context, batch, batch.getChunkPrefix());

@@ -34,7 +34,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   static final int PROTOCOL_VERSION = Membership.NEWEST_VERSION;
 
   /** The oldest {@link Membership#activeVersion} that this release can run with. */
-  static final int MIN_PROTOCOL_VERSION = 8;
+  static final int MIN_PROTOCOL_VERSION = 9;
 
   /** Also limits the handshake. An idle connection stays open until it fails a ping. */
   private static final int CLOSE_AFTER_SILENT_TICKS = 20;

@@ -48,8 +48,6 @@ public final class StatisticsService implements StatisticsSource {
   /** A collection asks every group for sizes, so with more groups some rounds have none. */
   private static final int GROUPS_PER_ROUND = 500;
 
-  private static final int ANNOUNCEMENT_PROTOCOL_VERSION = 9;
-
   private record PricedLoad(CostModel base, LoadTable load, CostModel measured) {}
 
   private final Environment environment;
@@ -170,14 +168,12 @@ public final class StatisticsService implements StatisticsSource {
     StatisticsMessage request =
         new StatisticsMessage.Analyze(catalogs.get(), tableNames, createPoll(Map.of()));
     applyChanges(Futures.await(callWhileReachable(getCoordinator(), request)));
-    if (topology.isVersionActive(ANNOUNCEMENT_PROTOCOL_VERSION)) {
-      listSitePeers().forEach(this::announceStatistics);
-      topology.getSites().stream()
-          .filter(site -> !site.equals(topology.getSiteOf(environment.nodeId())))
-          .flatMap(
-              site -> topology.getNodesOf(site).stream().filter(transport::isReachable).limit(1))
-          .forEach(this::announceStatistics);
-    }
+
+    listSitePeers().forEach(this::announceStatistics);
+    topology.getSites().stream()
+        .filter(site -> !site.equals(topology.getSiteOf(environment.nodeId())))
+        .flatMap(site -> topology.getNodesOf(site).stream().filter(transport::isReachable).limit(1))
+        .forEach(this::announceStatistics);
   }
 
   private List<NodeId> listSitePeers() {

@@ -87,7 +87,7 @@ final class Candidate implements RoleState {
   public void handleMessage(NodeId sender, Message message) {
     if (message instanceof VoteGranted vote) {
       // A vote that is too late for its campaign makes the next one longer.
-      replica.setTiming(replica.chooseTiming(replica.getNowNanos() - vote.echoNanos()));
+      replica.setTiming(LinkTiming.forRoundTrip(replica.getNowNanos() - vote.echoNanos()));
       if (vote.campaignId() == campaignId) {
         countVote(sender);
       }

@@ -310,7 +310,7 @@ public final class Leader implements RoleState {
     long roundTripNanos =
         computeQuorumDelayNanos(replicator -> replicator.getRecentRoundTripNanos(nowNanos));
     if (roundTripNanos != Long.MAX_VALUE) {
-      LinkTiming timing = replica.chooseTiming(roundTripNanos);
+      LinkTiming timing = LinkTiming.forRoundTrip(roundTripNanos);
       replica.setTiming(
           isLeaseNeededForRecovery(nowNanos) ? timing.max(LinkTiming.LONGEST) : timing);
     }

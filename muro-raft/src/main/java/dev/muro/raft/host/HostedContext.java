@@ -68,11 +68,6 @@ final class HostedContext implements ReplicaContext {
   }
 
   @Override
-  public boolean supportsExtendedPromises() {
-    return host.isVersionActive(9);
-  }
-
-  @Override
   public long getKnownLeaderTerm() {
     return group.getStateMachine().getKnownLeaderTerm();
   }

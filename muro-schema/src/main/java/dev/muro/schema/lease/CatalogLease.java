@@ -97,10 +97,7 @@ public final class CatalogLease {
 
   /** Brings the cache up to a version that was the newest less than a second ago. Blocks. */
   public CatalogConfirmation confirmCache() {
-    boolean needsOwnRead =
-        !hasReadSystemGroup
-            || (store.getTopology().isVersionActive(9)
-                && !store.getCache().includesUnfencedRevocations());
+    boolean needsOwnRead = !hasReadSystemGroup || !store.getCache().includesUnfencedRevocations();
     CatalogConfirmation shared = needsOwnRead ? null : siteConfirmations.fetchConfirmation();
     if (shared == null) {
       return readSystemGroup();
@@ -113,7 +110,7 @@ public final class CatalogLease {
   private CatalogConfirmation readSystemGroup() {
     long uptimeNanos = clock.getUptimeNanos();
     long wallNanos = clock.getWallNanos();
-    boolean areRevocationsFenced = store.getTopology().isVersionActive(9);
+
     long timestamp;
     try {
       timestamp = store.refreshCache();
@@ -125,9 +122,7 @@ public final class CatalogLease {
     hasRefreshFailed = false;
     hasReadSystemGroup = true;
     CatalogCache cache = store.getCache();
-    if (areRevocationsFenced) {
-      cache.recordFencingStart();
-    }
+    cache.recordFencingStart();
     // Wrong wall clocks can have left timestamps ahead of real time.
     CatalogConfirmation confirmation =
         new CatalogConfirmation(

@@ -338,7 +338,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
     try (KvSnapshot snapshot =
         context.client().openSnapshotAt(backfill.catalog().version(), timestamp)) {
       remainder =
-          new RowChecksums(backfill, !context.store().getTopology().isVersionActive(9))
+          new RowChecksums(backfill)
               .readBatch(snapshot, requireNonNull(before.remainder()), sum::add);
     }
     if (remainder != null) {

@@ -8,7 +8,6 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.ClusterTopology;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -33,13 +32,11 @@ public final class IndexRebuilder {
 
   private final CatalogCache cache;
   private final RewriteService rewrites;
-  private final ClusterTopology topology;
 
   /** The reasons of the failed rebuilds. The catalog keeps only its latest jobs. */
   private final Set<String> failedReasons = new HashSet<>();
 
-  public IndexRebuilder(CatalogCache cache, RewriteService rewrites, ClusterTopology topology) {
-    this.topology = topology;
+  public IndexRebuilder(CatalogCache cache, RewriteService rewrites) {
     this.cache = cache;
     this.rewrites = rewrites;
   }
@@ -75,8 +72,7 @@ public final class IndexRebuilder {
             TableDescriptor table = catalog.tables().get(tableId);
             return RewriteTarget.of(
                 (table != null && chooseIndexes(table).equals(Optional.of(indexes)))
-                    ? InvalidIndexes.replaceIndexes(
-                        catalog, table, indexes, topology.isVersionActive(9))
+                    ? InvalidIndexes.replaceIndexes(catalog, table, indexes)
                     : catalog);
           },
           () -> null,
@@ -92,9 +88,7 @@ public final class IndexRebuilder {
   private Optional<List<IndexDescriptor>> chooseIndexes(TableDescriptor table) {
     List<IndexDescriptor> invalid =
         table.indexes().stream()
-            .filter(
-                index ->
-                    !index.isValid() || (index.hasOutdatedMatches() && topology.isVersionActive(9)))
+            .filter(index -> !index.isValid() || index.hasOutdatedMatches())
             .toList();
     return (invalid.isEmpty() || table.isBeingRewritten())
         ? Optional.empty()

@@ -32,9 +32,7 @@ public final class OpenWriters {
    * longer than a rewrite does, since no deadlock search covers this wait.
    */
   public void awaitWriters(List<Span> spans, KvTransaction waiter, Duration lockTimeout) {
-    if (!context.store().getTopology().isVersionActive(9)) {
-      return;
-    }
+
     long startNanos = context.getNowNanos();
     int ownCount = openTransactions.isWriterOf(waiter, spans) ? 1 : 0;
     while (countWriters(spans, context.getNowNanos() - startNanos) > ownCount) {

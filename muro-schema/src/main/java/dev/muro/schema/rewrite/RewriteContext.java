@@ -83,10 +83,9 @@ public record RewriteContext(
     return answers.stream().map(TransactionCounts::counts).toList();
   }
 
-  /** Asks the reachable nodes, and blocks. Returns false before protocol version 9. */
+  /** Asks the reachable nodes, and blocks. */
   boolean haveDisksSpareSpace() {
-    return store.getTopology().isVersionActive(9)
-        && countTransactions(new RewriteProtocol.CountFullDisks()).stream()
-            .allMatch(node -> node.affectedCount() == 0);
+    return countTransactions(new RewriteProtocol.CountFullDisks()).stream()
+        .allMatch(node -> node.affectedCount() == 0);
   }
 }

@@ -190,7 +190,6 @@ final class RewriteDriver {
         Rewrites.listTables(catalog, rewriteId).stream()
             .flatMap(table -> table.listSpans().stream())
             .toList();
-    int protocolVersion = store.getTopology().getMembership().activeVersion();
     try (KvSnapshot snapshot =
         Futures.await(context.client().beginFixedSnapshot(catalog.version(), spans))) {
       snapshot.requireConfirmed(spans);
@@ -204,12 +203,6 @@ final class RewriteDriver {
           copy.saveProgress(List.of());
         }
         throw e;
-      }
-      if (store.getTopology().getMembership().activeVersion() != protocolVersion) {
-        throw new MuroException(
-            SqlState.SERIALIZATION_FAILURE,
-            "the protocol version changed between the checksums",
-            e);
       }
       LOG.error("rewrite {} is undone: {}", rewriteId, e.getMessage());
       return result.addResult(PassResult.ofFailure(e));

@@ -81,12 +81,12 @@ public final class RewriteProtocol {
   /** The receiver counts its transactions of any version that may use {@code spans}. */
   record CountUsers(List<Span> spans) implements Request {}
 
-  /** The receiver counts 1 as affected if its disk has no spare space. Needs protocol version 9. */
+  /** The receiver counts 1 as affected if its disk has no spare space. */
   record CountFullDisks() implements Request {}
 
   /**
    * The receiver counts as affected its transactions that may have locks in {@code spans}, and
-   * began at least {@code minAgeNanos} ago. Needs protocol version 9.
+   * began at least {@code minAgeNanos} ago.
    */
   public record CountWriters(List<Span> spans, long minAgeNanos) implements Request {}
 }

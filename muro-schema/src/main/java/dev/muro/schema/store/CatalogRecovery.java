@@ -13,7 +13,6 @@ import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
-import dev.muro.common.ClusterTopology;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -66,7 +65,7 @@ public final class CatalogRecovery {
    */
   public static RecoveryPlan computePlan(Survey survey, @Nullable RecoveryPlan lastPlan) {
     RecoveryPlan plan = computeOwnPlan(survey);
-    if (lastPlan == null || !new ClusterTopology(survey.membership()).isVersionActive(9)) {
+    if (lastPlan == null) {
       return plan;
     }
     return plan.withApplicationPart(
@@ -200,8 +199,7 @@ public final class CatalogRecovery {
                     new BytesWriter()
                         .writeInt(findNextReservedKeySpace(chosen.catalog(), system) + skippedCount)
                         .toBytes()));
-    writes.putAll(
-        JobAbortMarkers.createWrites(listAbortedJobKinds(newest, stored), plan.membership()));
+    writes.putAll(JobAbortMarkers.createWrites(listAbortedJobKinds(newest, stored)));
     commands.add(OfflineGroupState.encodeCommit(writes, timestamp));
     return plan.withApplicationPart(
         commands,

@@ -3,9 +3,6 @@ package dev.muro.schema.store;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.DataRemoval;
-import dev.muro.catalog.DomainDescriptor;
-import dev.muro.catalog.ForeignKeySuspension;
-import dev.muro.catalog.IntervalRestrictions;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
@@ -23,8 +20,6 @@ import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
-import dev.muro.sql.binder.ddl.ValuesStars;
-import dev.muro.sql.parser.Version9Statements;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -141,19 +136,17 @@ public final class CatalogStore {
     return refreshCache() + COMMIT_MARGIN_NANOS;
   }
 
-  /** Adds a {@link DataRemoval} for each of {@code descriptions}, once all nodes can read it. */
+  /** Adds a {@link DataRemoval} for each of {@code descriptions}. */
   public Catalog recordRemovals(Catalog catalog, List<String> descriptions) {
-    return topology.isVersionActive(9)
-        ? DataRemoval.recordRemovals(catalog, descriptions, this::estimateCommitTimestamp)
-        : catalog;
+    return DataRemoval.recordRemovals(catalog, descriptions, this::estimateCommitTimestamp);
   }
 
   /**
-   * Returns {@code after} with the allowed sites that {@code droppedSpans} have in {@code before},
-   * once all nodes can read them. They apply until the spans are cleared.
+   * Returns {@code after} with the allowed sites that {@code droppedSpans} have in {@code before}.
+   * They apply until the spans are cleared.
    */
   public Catalog retainConstraints(Catalog before, Catalog after, List<Span> droppedSpans) {
-    return topology.isVersionActive(9) && !droppedSpans.isEmpty()
+    return !droppedSpans.isEmpty()
         ? KeySpacePlacement.retainConstraints(before, after, droppedSpans)
         : after;
   }
@@ -311,23 +304,6 @@ public final class CatalogStore {
    */
   public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
     CatalogValidator.checkChange(() -> lockCatalog(transaction).catalog(), changed.catalog());
-    if (!changed.catalog().listObjects(DomainDescriptor.class).isEmpty()) {
-      topology.requireActiveVersion(9, "a domain");
-    }
-    if (!topology.isVersionActive(9) && IntervalRestrictions.areStoredIn(changed.catalog())) {
-      topology.requireActiveVersion(9, "an interval type with a field restriction");
-    }
-    if (ValuesStars.hasMarkedDefinition(changed.catalog())) {
-      topology.requireActiveVersion(9, "a star in a VALUES list of a view or routine");
-    }
-    if (ForeignKeySuspension.isUsedIn(changed.catalog())) {
-      topology.requireActiveVersion(9, "DISABLE TRIGGER ALL on a table of a foreign key");
-    }
-    if (!topology.isVersionActive(9)
-        && Version9Statements.areAdded(lockCatalog(transaction).catalog(), changed.catalog())) {
-      topology.requireActiveVersion(
-          9, "a routine or view with MERGE, a restricted interval or other new syntax");
-    }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);
     transaction.put(SystemKeys.CATALOG, value);

@@ -106,6 +106,9 @@ public final class ClusterCreation {
     Collection<NodeDescription> descriptions = nodes.responses().values();
     List<Membership> existing =
         descriptions.stream().map(NodeDescription::membership).filter(Objects::nonNull).toList();
+    if (descriptions.stream().anyMatch(node -> node.state() == DirectoryState.OUTDATED)) {
+      return upgradeProtocol(nodes, existing, absentTargets);
+    }
     if (!existing.isEmpty()) {
       if (existing.getFirst().activeVersion() < activeVersion
           && descriptions.stream().noneMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
@@ -173,6 +176,39 @@ public final class ClusterCreation {
         .requireAll("the upgrade has not begun");
     stampDirectories(stampedNames, membership);
     return membership;
+  }
+
+  /**
+   * Raises a protocol version that this release no longer has. An absent node keeps its data, and
+   * learns the version from its peers when it starts on this release.
+   */
+  private Membership upgradeProtocol(
+      Replies<NodeDescription> nodes, List<Membership> existing, List<String> absentTargets)
+      throws IOException {
+    if (existing.stream().map(Membership::clusterId).distinct().count() > 1) {
+      throw new IOException("the data directories belong to different clusters");
+    }
+    Membership membership = existing.stream().reduce(Membership::merge).orElseThrow();
+    Set<String> absentNames = resolveNames(membership, absentTargets);
+    for (Member member : membership.members()) {
+      NodeDescription node = nodes.responses().get(member.name());
+      if (!member.state().isRevoked()
+          && (node == null
+              ? !absentNames.contains(member.name())
+              : !node.versions().contains(activeVersion))) {
+        throw new IOException(
+            "start node %s on this release, or stop it and name it with --absent%s"
+                .formatted(member.name(), nodes.formatFailures()));
+      }
+    }
+    Membership upgraded = membership.forceActiveVersion(activeVersion);
+    stampDirectories(
+        nodes.responses().values().stream()
+            .filter(node -> node.state() == DirectoryState.OUTDATED)
+            .map(NodeDescription::name)
+            .toList(),
+        upgraded);
+    return upgraded;
   }
 
   private static Set<String> resolveNames(Membership membership, List<String> targets) {

@@ -46,15 +46,6 @@ final class DepartureHandler {
         drain ->
             new MembershipStore(node)
                 .updateMembership((membership, _) -> applyDrain(membership, drain)));
-    operators.register(
-        DepartureProtocol.STORE_BEFORE_VERSION_9,
-        membership -> {
-          if (node.topology().isVersionActive(9)) {
-            throw new IOException(
-                "the upgrade is finalized; use the command of this node's release");
-          }
-          return storeMembership(membership);
-        });
     operators.register(DepartureProtocol.PROPOSE, this::answerProposal);
     operators.register(DepartureProtocol.MERGE_RETIREMENTS, this::mergeRetirements);
     operators.register(DepartureProtocol.RETIRE, _ -> retireNode());

@@ -20,13 +20,6 @@ final class DepartureProtocol {
       new Operation<>(
           "store-agreed-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
 
-  /**
-   * {@link #STORE} until protocol version 9 is active. From then on, nodes refuse the commands of
-   * earlier releases, which revoke a member without an agreement.
-   */
-  static final Operation<Membership, NoContent> STORE_BEFORE_VERSION_9 =
-      new Operation<>("store-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
-
   /** One step of a {@link RemovalAgreement}. */
   static final Operation<RemovalVote.Proposal, RemovalVote.Answer> PROPOSE =
       new Operation<>(

@@ -9,7 +9,9 @@ public enum DirectoryState {
   /** A member's data that was bound to another address or anchor file. It counts as a lost disk. */
   COPIED,
   /** A member's data, at the address and in the directory in which it was created. */
-  BOUND;
+  BOUND,
+  /** Like BOUND, but its cluster uses a protocol version that this release no longer has. */
+  OUTDATED;
 
   /** Returns why a node with such a directory does not serve, and what an operator can do. */
   public String describeWait(boolean frozen) {
@@ -20,7 +22,7 @@ public enum DirectoryState {
     return switch (this) {
       case EMPTY ->
           "its data directory is empty, and it has found no running cluster; to create one, run 'muro cluster init'";
-      case UNSTAMPED ->
+      case UNSTAMPED, OUTDATED ->
           "its data is of an earlier release; start all nodes and run 'muro cluster upgrade'";
       case COPIED ->
           "its data directory is a copy or has another address; it catches up once its cluster runs with a current majority of each of its groups, or 'muro recover' starts a new cluster from the copies";

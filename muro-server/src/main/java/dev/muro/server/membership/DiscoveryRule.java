@@ -50,7 +50,8 @@ final class DiscoveryRule {
     if (self.state() == DirectoryState.EMPTY) {
       return Action.ADOPT;
     }
-    if (self.state() == DirectoryState.BOUND && isSameCluster) {
+    if ((self.state() == DirectoryState.BOUND || self.state() == DirectoryState.OUTDATED)
+        && isSameCluster) {
       return Action.MERGE;
     }
     if (isSuperseded) {

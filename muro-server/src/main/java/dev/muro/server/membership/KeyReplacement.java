@@ -16,8 +16,6 @@ import java.util.List;
 /** Replaces a member's key in the member record, after which peers refuse its former one. */
 public final class KeyReplacement {
   /** A node of an earlier version takes a founder with a recorded key for one that has joined. */
-  private static final int MIN_PROTOCOL_VERSION = 9;
-
   private static final Operation<Request, Membership> REPLACE =
       new Operation<>("replace-key", Codec.of(Request.class), Codec.of(Membership.class));
 
@@ -38,7 +36,7 @@ public final class KeyReplacement {
         REPLACE,
         request -> {
           node.requireCluster(request.clusterId());
-          node.topology().requireActiveVersion(MIN_PROTOCOL_VERSION, "replacing a key");
+
           return new MembershipStore(node)
               .updateMembership(
                   (membership, _) -> membership.withKey(request.nodeName(), request.publicKey()));

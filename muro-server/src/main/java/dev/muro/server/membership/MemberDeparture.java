@@ -3,7 +3,6 @@ package dev.muro.server.membership;
 import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
 import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
 
-import dev.muro.common.ClusterTopology;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
@@ -145,11 +144,7 @@ public final class MemberDeparture {
         new RemovalAgreement(
             membership.clusterId(),
             proposal -> requireAnswers(sendProposal(memberNames, proposal), quorum),
-            quorum,
-            membership.listCurrentMembers().stream()
-                .filter(member -> !memberNames.contains(member.name()))
-                .map(Member::id)
-                .toList());
+            quorum);
     for (int attemptCount = 1; !agreement.tryAddNodes(nodes, check); attemptCount++) {
       if (attemptCount == MAX_AGREEMENT_ATTEMPT_COUNT) {
         throw new IOException(
@@ -163,13 +158,7 @@ public final class MemberDeparture {
   private int requireQuorum(Collection<String> memberNames) throws IOException {
     Replies<RemovalVote.Answer> probe =
         sendProposal(memberNames, RemovalVote.Proposal.createProbe(membership.clusterId()));
-    long refusalCount =
-        probe.failures().values().stream()
-            .filter(OperationRefusedException.class::isInstance)
-            .count();
-    int quorum =
-        RemovalAgreement.computeQuorum(
-            countMembers(), probe.responses().size(), isFinalized() ? 0 : (int) refusalCount);
+    int quorum = countMembers() / 2 + 1;
     var _ = requireAnswers(probe, quorum);
     return quorum;
   }
@@ -189,17 +178,8 @@ public final class MemberDeparture {
     return replies.responses().values();
   }
 
-  /** Returns whether all members run a release that has the agreement. */
-  private boolean isFinalized() {
-    return new ClusterTopology(membership).isVersionActive(9);
-  }
-
   private Replies<NoContent> storeMembership(Collection<String> memberNames) {
-    return session.callAll(
-        memberNames,
-        isFinalized() ? DepartureProtocol.STORE : DepartureProtocol.STORE_BEFORE_VERSION_9,
-        membership,
-        WRITE_TIMEOUT);
+    return session.callAll(memberNames, DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
   }
 
   /**

@@ -167,6 +167,8 @@ public final class MembershipService implements AutoCloseable {
     } else if (current == null || current.clusterId() != adoption.membership().clusterId()) {
       throw new IOException(
           "data_directory " + config.dataDirectory() + " holds the data of another cluster");
+    } else if (state == DirectoryState.OUTDATED) {
+      identity.acceptUpgrade(adoption.membership());
     }
     if (adoption.createsGroups()) {
       requestBootstrap();
@@ -209,8 +211,12 @@ public final class MembershipService implements AutoCloseable {
     switch (DiscoveryRule.chooseAction(self, peer)) {
       case NONE -> {}
       case ADOPT -> identity.adopt(remote);
-      case MERGE ->
-          Optional.ofNullable(runningNode).ifPresent(node -> node.publishMembership(remote));
+      case MERGE -> {
+        if (self.state() == DirectoryState.OUTDATED) {
+          identity.acceptUpgrade(remote);
+        }
+        Optional.ofNullable(runningNode).ifPresent(node -> node.publishMembership(remote));
+      }
       case QUARANTINE -> quarantineData(peer.name(), remote);
       case QUARANTINE_IF_REDUNDANT -> {
         if (isRedundant) {

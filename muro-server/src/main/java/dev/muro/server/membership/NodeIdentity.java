@@ -45,10 +45,10 @@ public final class NodeIdentity {
     if (stamp == null) {
       state = stored.hasUnstampedData() ? DirectoryState.UNSTAMPED : DirectoryState.EMPTY;
     } else {
-      requireSupportedVersion(stamp.membership());
+      requireKnownVersion(stamp.membership());
       state =
           stamp.binding().equals(DirectoryBinding.read(address, anchorFile))
-              ? DirectoryState.BOUND
+              ? chooseBoundState(stamp.membership())
               : DirectoryState.COPIED;
     }
   }
@@ -65,11 +65,28 @@ public final class NodeIdentity {
 
   /** Fails unless this release can run in the cluster of {@code membership}. */
   public static void requireSupportedVersion(Membership membership) throws IOException {
-    if (!NettyTransport.VERSIONS.contains(membership.activeVersion())) {
+    requireKnownVersion(membership);
+    if (isOutdated(membership)) {
+      throw new IOException(
+          "the cluster uses protocol version %d, which needs a stop of all nodes: start them on this release, and run muro cluster upgrade"
+              .formatted(membership.activeVersion()));
+    }
+  }
+
+  private static void requireKnownVersion(Membership membership) throws IOException {
+    if (membership.activeVersion() > NettyTransport.VERSIONS.max()) {
       throw new IOException(
           "the cluster uses protocol version %d, but this release has the versions %s"
               .formatted(membership.activeVersion(), NettyTransport.VERSIONS));
     }
+  }
+
+  static boolean isOutdated(Membership membership) {
+    return membership.activeVersion() < NettyTransport.VERSIONS.min();
+  }
+
+  private static DirectoryState chooseBoundState(Membership membership) {
+    return isOutdated(membership) ? DirectoryState.OUTDATED : DirectoryState.BOUND;
   }
 
   public synchronized DirectoryState getState() {
@@ -109,7 +126,7 @@ public final class NodeIdentity {
    * That is atomic, and durable on return together with all earlier writes to the store.
    */
   public void adopt(Membership membership) throws IOException {
-    requireSupportedVersion(membership);
+    requireKnownVersion(membership);
     String name = getStored().nodeName();
     Member member = membership.findMember(name);
     if (member == null || member.state().isRevoked() || !member.allowsAddress(address)) {
@@ -121,7 +138,17 @@ public final class NodeIdentity {
       Stamp stamp = new Stamp(membership, DirectoryBinding.create(address, anchorFile));
       writeIdentity(identity -> identity.withStamp(stamp).withFrozen(false));
       store.flush();
-      publishState(DirectoryState.BOUND, false);
+      publishState(chooseBoundState(membership), false);
+    }
+  }
+
+  /** Lets an OUTDATED directory run, with the protocol version of {@code upgraded}. Blocking. */
+  void acceptUpgrade(Membership upgraded) throws IOException {
+    requireSupportedVersion(upgraded);
+    synchronized (durableChangeLock) {
+      cacheMembership(requireNonNull(findMembership()).merge(upgraded));
+      store.flush();
+      publishState(DirectoryState.BOUND, isFrozen());
     }
   }
 

@@ -14,11 +14,9 @@ import java.util.stream.Stream;
  * may be revoked, as a register that changes by Paxos. A revocation spreads from any one member and
  * is final, so it must follow this agreement.
  *
- * @param quorum see {@link #computeQuorum}
- * @param silentNodes the members that do not answer. With a quorum of 0, nothing orders the
- *     commands, so each assumes that others are removing all of these
+ * @param quorum a majority of the members
  */
-record RemovalAgreement(long clusterId, Channel channel, int quorum, List<NodeId> silentNodes) {
+record RemovalAgreement(long clusterId, Channel channel, int quorum) {
   /** Sends a proposal to the members, and returns the answers of a quorum. */
   @FunctionalInterface
   interface Channel {
@@ -32,25 +30,12 @@ record RemovalAgreement(long clusterId, Channel channel, int quorum, List<NodeId
   }
 
   /**
-   * Returns how many grants a step needs. That is a majority, unless members of a release without
-   * the agreement make one impossible. All {@code voterCount} other members must then grant it,
-   * which orders the commands that reach a common one.
-   */
-  static int computeQuorum(int memberCount, int voterCount, int earlierReleaseCount) {
-    int majority = memberCount / 2 + 1;
-    return voterCount + earlierReleaseCount >= majority ? Math.min(majority, voterCount) : majority;
-  }
-
-  /**
    * Adds {@code targets} to the set, if {@code check} passes and the set does not change meanwhile.
    *
    * @return false if another command has interfered, so that the call should be repeated
    */
   boolean tryAddNodes(List<NodeId> targets, Check check) throws IOException, InterruptedException {
-    if (quorum == 0) {
-      check.checkRemoval(silentNodes);
-      return true;
-    }
+
     long ballot =
         1
             + channel.sendProposal(Proposal.createProbe(clusterId)).stream()

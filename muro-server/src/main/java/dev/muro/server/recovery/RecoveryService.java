@@ -130,7 +130,8 @@ public final class RecoveryService implements RecoveryHost {
 
   @Override
   public Bytes describeApplication(StoreReader store) throws IOException {
-    if (identity.getState() == DirectoryState.UNSTAMPED) {
+    if (identity.getState() == DirectoryState.UNSTAMPED
+        || identity.getState() == DirectoryState.OUTDATED) {
       throw new IOException(
           "the node has data of an earlier release; run muro cluster upgrade first");
     }

@@ -61,10 +61,6 @@ final class LoadService {
     double seconds = Math.max(1, end.timeNanos() - start.timeNanos()) / 1e9;
     DurationHistogram reads = end.reads().subtractCounts(start.reads());
     DurationHistogram commits = end.commits().subtractCounts(start.commits());
-    if (!peers.topology().isVersionActive(9)) {
-      reads = reads.omitFineCounts();
-      commits = commits.omitFineCounts();
-    }
     interval =
         new Interval(
             end,

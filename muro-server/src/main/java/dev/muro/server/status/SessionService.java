@@ -192,7 +192,7 @@ public final class SessionService implements SessionDirectory {
         claims.granted(),
         claims.waiting(),
         false,
-        topology.isVersionActive(9) ? listRewriteWaits(processIds) : List.of());
+        listRewriteWaits(processIds));
   }
 
   private List<RewriteWait> listRewriteWaits(Map<BooleanSupplier, Integer> processIds) {

@@ -34,7 +34,7 @@ class RemovalAgreementTest {
       remainingCommandCount--;
       NodeId target = new NodeId(random.nextInt(1, 4));
       try {
-        if (new RemovalAgreement(1, this::sendProposal, MEMBER_COUNT / 2 + 1, List.of())
+        if (new RemovalAgreement(1, this::sendProposal, MEMBER_COUNT / 2 + 1)
             .tryAddNodes(
                 List.of(target),
                 earlierNodes -> {
@@ -80,28 +80,6 @@ class RemovalAgreementTest {
       votes.set(member, answer.vote());
       return answer;
     }
-  }
-
-  @Test
-  void onlyMembersOfAnEarlierReleaseLowerTheQuorum() {
-    assertThat(RemovalAgreement.computeQuorum(4, 3, 0)).isEqualTo(3);
-    assertThat(RemovalAgreement.computeQuorum(4, 2, 0)).isEqualTo(3);
-    assertThat(RemovalAgreement.computeQuorum(5, 3, 1)).isEqualTo(3);
-    assertThat(RemovalAgreement.computeQuorum(4, 1, 2)).isEqualTo(1);
-    assertThat(RemovalAgreement.computeQuorum(4, 1, 1)).isEqualTo(3);
-  }
-
-  @Test
-  void removalWithoutVotersIsCheckedAsIfAllSilentNodesWereRemoved() throws Exception {
-    List<NodeId> silentNodes = List.of(new NodeId(4), new NodeId(5));
-    List<NodeId> checkedNodes = new ArrayList<>();
-    RemovalAgreement agreement =
-        new RemovalAgreement(
-            1, _ -> List.of(), RemovalAgreement.computeQuorum(5, 0, 3), silentNodes);
-
-    assertThat(agreement.tryAddNodes(List.of(new NodeId(4)), checkedNodes::addAll)).isTrue();
-
-    assertThat(checkedNodes).isEqualTo(silentNodes);
   }
 
   @Test

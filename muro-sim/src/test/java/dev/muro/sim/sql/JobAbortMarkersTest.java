@@ -3,9 +3,9 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
-import dev.muro.common.Membership;
 import dev.muro.jobs.JobAbortMarkers;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobState;
@@ -34,16 +34,20 @@ class JobAbortMarkersTest {
         .getData()
         .jobs()
         .registerType(KIND, _ -> Futures.await(new CompletableFuture<>()));
-    startJob("earlier");
-    Membership recovered =
-        Membership.createInitial(1, 8, topology.getNodes()).createSuccessor(2, List.of());
+    long earlierId = startJob("earlier");
+
     cluster.await(
         cluster.submitTask(
             0,
             node -> {
               KvTransaction transaction =
                   node.getData().client().begin(KvClient.ANY_SCHEMA_VERSION, null);
-              JobAbortMarkers.createWrites(List.of(KIND), recovered).forEach(transaction::put);
+              JobAbortMarkers.createWrites(List.of(KIND))
+                  .keySet()
+                  .forEach(
+                      key ->
+                          transaction.put(
+                              key, new BytesWriter().writeLong(earlierId + 1).toBytes()));
               return Futures.await(transaction.commit());
             }));
     startJob("later");
@@ -60,8 +64,8 @@ class JobAbortMarkersTest {
         .containsExactly(JobState.REVERTING, JobState.RUNNING);
   }
 
-  private void startJob(String name) {
-    cluster.await(
+  private long startJob(String name) {
+    return cluster.await(
         cluster
             .getFirstNode()
             .submitTask(node -> node.getData().jobs().startJob(KIND, name, Bytes.EMPTY)));

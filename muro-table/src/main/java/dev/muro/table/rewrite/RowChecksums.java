@@ -42,19 +42,10 @@ public final class RowChecksums {
   private final TableScan scan;
   private final @Nullable SliceChange sliceChange;
 
-  RowChecksums(TableBackfill backfill) {
-    this(backfill, /* readsWholeRows= */ false);
-  }
-
-  /**
-   * Creates the checksums of {@code backfill}, whose pass is read-only.
-   *
-   * @param readsWholeRows whether a {@link SliceChange} also sums the values that it does not move,
-   *     as protocol version 8 does. Both passes must agree in that
-   */
-  public RowChecksums(TableBackfill backfill, boolean readsWholeRows) {
+  /** Creates the checksums of {@code backfill}, whose pass is read-only. */
+  public RowChecksums(TableBackfill backfill) {
     table = backfill.table();
-    sliceChange = readsWholeRows ? null : SliceChange.findChange(table);
+    sliceChange = SliceChange.findChange(table);
     Shadow shadow = requireNonNull(table.shadow());
     form = shadow.table();
     copiedSlices =

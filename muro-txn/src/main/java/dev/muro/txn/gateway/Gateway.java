@@ -247,10 +247,7 @@ public final class Gateway implements KvClient {
     return changeSpans(
         createContext(),
         spans,
-        (group, owned) ->
-            context.node().isVersionActive(9)
-                ? new Request.FencedClear(group, owned, schemaVersion)
-                : new Request.Clear(group, owned));
+        (group, owned) -> new Request.FencedClear(group, owned, schemaVersion));
   }
 
   @Override

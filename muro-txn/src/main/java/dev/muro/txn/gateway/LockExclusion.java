@@ -18,9 +18,7 @@ record LockExclusion(GatewayContext gateway, LockOwner owner, BooleanSupplier ca
     if (cancelled.getAsBoolean()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-    if (!gateway.node().isVersionActive(9)) {
-      return CompletableFuture.completedFuture(null);
-    }
+
     List<CompletableFuture<Boolean>> answers = new ArrayList<>();
     KeyOwnership.partitionSpans(gateway.node().getLayout(), spans)
         .forEach(

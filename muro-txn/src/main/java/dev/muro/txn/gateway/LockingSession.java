@@ -466,8 +466,7 @@ final class LockingSession {
   /** Thread-safe. */
   boolean takesExplicitLocks(ReadMode mode) {
     return (mode instanceof ReadMode.Explicit || mode instanceof ReadMode.NoWait)
-        && !options.speculates()
-        && gateway.node().isVersionActive(9);
+        && !options.speculates();
   }
 
   private Request.LockedRead.Mode chooseMode(
@@ -535,9 +534,7 @@ final class LockingSession {
     boolean mayWait = !(round.mode() instanceof ReadMode.NoWait);
     List<Span> coveringSpans = readSet.chooseCoveringSpans(route.descriptor(), round.requests());
     FieldLock fields =
-        readSet.isNearlyFull()
-                || !gateway.node().isVersionActive(9)
-                || (round.fields().locksKey() && !takesExplicitLocks(round.mode()))
+        readSet.isNearlyFull() || (round.fields().locksKey() && !takesExplicitLocks(round.mode()))
             ? FieldLock.WHOLE
             : round.fields();
     owner.getLockedGroups().add(group);

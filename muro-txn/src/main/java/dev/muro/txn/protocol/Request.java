@@ -96,7 +96,7 @@ public sealed interface Request {
       CHAINED,
       /** The same for a transaction without locks. It wounds only if it blocks another request. */
       FIRST_CHAINED,
-      /** Like {@code SHARED}, for a lock that a client relies on. From protocol 9 on. */
+      /** Like {@code SHARED}, for a lock that a client relies on. */
       EXPLICIT_SHARED,
       /** The same for {@code EXCLUSIVE}. */
       EXPLICIT_EXCLUSIVE;
@@ -208,7 +208,7 @@ public sealed interface Request {
     }
   }
 
-  /** Removes all versions in {@code spans}. Protocol 9 replaces it with {@link FencedClear}. */
+  /** Reserves its tag, since protocol 9 has replaced it with {@link FencedClear}. */
   record Clear(GroupId group, List<Span> spans) implements ToGroup {
     @Override
     public List<KeyRange> listRanges() {
@@ -383,7 +383,7 @@ public sealed interface Request {
    */
   record ReportLockWait(GroupId group, Contender waiter, Contender holder) implements Request {}
 
-  /** Like {@code read}, with locks on the fields of {@code lock}. From protocol 9 on. */
+  /** Like {@code read}, with locks on the fields of {@code lock}. */
   record FieldRead(LockedRead read, FieldLock lock) implements ToGroup {
     @Override
     public GroupId group() {
@@ -398,13 +398,13 @@ public sealed interface Request {
 
   /**
    * Tells the last participant of a commit that all others have voted, and were queried. It then
-   * commits at once, which spares the waiters for its locks a round trip. From protocol 9 on.
+   * commits at once, which spares the waiters for its locks a round trip.
    *
    * @param timestamp the highest of those votes
    */
   record ReportVotes(GroupId group, CommitId id, long timestamp) implements ToGroup {}
 
-  /** Waits for the present holders of explicit locks in {@code spans}. From protocol 9 on. */
+  /** Waits for the present holders of explicit locks in {@code spans}. */
   record ExcludeExplicitLocks(
       GroupId group, long schemaVersion, Contender contender, List<Span> spans) implements ToGroup {
     @Override

@@ -6,7 +6,6 @@ import static dev.muro.types.expr.ComparisonTypes.findListType;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.Identifiers;
-import dev.muro.types.IntervalField;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -396,7 +395,7 @@ public final class ExpressionBuilder {
     }
     Cast cast = new Cast(expression, type, context == CastContext.EXPLICIT);
     if (!(expression instanceof Constant constant)) {
-      return context == CastContext.EXPLICIT ? addTruncation(cast) : cast;
+      return cast;
     }
     Object literal = constant.getValue();
     if (literal == null) {
@@ -413,26 +412,6 @@ public final class ExpressionBuilder {
     Object value = Expressions.evaluateInAnyDateStyle(cast);
     boolean isImmutable = TextFormat.isContextIndependent(String.valueOf(literal), type);
     return isImmutable ? Constant.of(value, type) : timeLiteralResolver.apply(cast);
-  }
-
-  /** A node of protocol version 8 ignores the field restriction of an interval in a plan. */
-  private Expression addTruncation(Cast cast) {
-    SqlType type = cast.type();
-    IntervalField field =
-        IntervalField.findRestriction(type.kind().isArray() ? type.getElementType() : type)
-            .orElse(IntervalField.SECOND);
-    // The binder keeps the cast of an array at the gateway.
-    if (field == IntervalField.SECOND || type.kind().isArray()) {
-      return cast;
-    }
-    Expression unit = Constant.of(field.getKeyword(), SqlType.TEXT);
-    if (cast.operand() instanceof Call call
-        && call.getName().equals("date_trunc")
-        && call.arguments().getFirst().equals(unit)) {
-      return cast;
-    }
-    Expression value = cast(cast.operand(), SqlType.INTERVAL);
-    return new Cast(buildFunction("date_trunc", List.of(unit, value)), type, true);
   }
 
   /** Returns the type of {@code constructName}, such as UNION or VALUES, over {@code types}. */

@@ -127,7 +127,6 @@ final class ChangeReplicasOperation implements GroupOperation {
             follower ->
                 configuration.isVoter(follower.node()) && follower.matchIndex() < membershipIndex);
     if (configuration.informedVoters().isEmpty()
-        && context.topology().isVersionActive(9)
         && replica.getWitnesses().countsCopyingLearners()
         && !replica.getDescriptor().provisional()
         && isDiscoverableWithout(uninformedVoters)) {

@@ -42,13 +42,6 @@ public final class ValuesStars {
         routine.body(), !parseRanges(routine, catalog).listValuesStars().isEmpty());
   }
 
-  /** Returns whether {@code catalog} has a mark, which protocol version 8 cannot decode. */
-  public static boolean hasMarkedDefinition(Catalog catalog) {
-    return catalog.views().values().stream().anyMatch(ViewDescriptor::expandsValuesStars)
-        || catalog.listObjects(RoutineDescriptor.class).stream()
-            .anyMatch(RoutineDescriptor::expandsValuesStars);
-  }
-
   /** Spells out the whole rows in the routines that protocol version 8 or an earlier one stored. */
   public static Catalog migrateRoutines(Catalog catalog) {
     return SchemaObjects.mapObjects(

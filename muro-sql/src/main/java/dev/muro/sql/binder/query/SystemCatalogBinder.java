@@ -30,7 +30,6 @@ import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.routine.VariableTypeResolver;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.IntervalField;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
@@ -41,7 +40,6 @@ import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.CatalogFunctions;
-import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.MonitoringFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.PrivilegeFunctions;
@@ -357,7 +355,7 @@ public record SystemCatalogBinder(BindContext context) {
                 || !namesBuiltInType(value)
                 || !UserType.listTypes(context.getNames().getCatalog()).isEmpty());
     if (!needsCatalog) {
-      return pinIntervalArray(context.getBuilder().cast(value, type));
+      return context.getBuilder().cast(value, type);
     }
     context.getRoutineUsage().recordGatewayCall();
 
@@ -365,19 +363,6 @@ public record SystemCatalogBinder(BindContext context) {
     return value instanceof Expression.Constant && source == TypeKind.UNKNOWN
         ? CatalogFunctions.buildLiteralCast(text, type, context.getNames().getRelationPath())
         : CatalogFunctions.buildCast(text, type);
-  }
-
-  /** A node of protocol version 8 would ignore the field restriction of the elements. */
-  private Expression pinIntervalArray(Expression cast) {
-    SqlType type = cast.type();
-    if (!(cast instanceof Expression.Cast)
-        || context.isSchemaChange()
-        || !type.kind().isArray()
-        || IntervalField.findRestriction(type.getElementType()).isEmpty()) {
-      return cast;
-    }
-    context.getRoutineUsage().recordGatewayCall();
-    return GatewayFunctions.pinToGateway(cast);
   }
 
   /** Any other value may denote the row type of a relation. */

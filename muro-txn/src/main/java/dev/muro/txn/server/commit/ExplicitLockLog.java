@@ -227,13 +227,12 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
 
   /** Tells the gateway of any {@code waiter} whose request has been held of its blockers. */
   void reportLongWait(LockHolder waiter) {
-    if (group.node().isVersionActive(9)) {
-      // A hot row has hundreds of holders, but those of a deadlock stay after the others have left.
-      locks.listBlockers(waiter).stream()
-          .sorted(Comparator.comparingLong(LockHolder::getFirstGrantId))
-          .limit(MAX_REPORTED_BLOCKER_COUNT)
-          .forEach(blocker -> reportLongWait(waiter, blocker));
-    }
+
+    // A hot row has hundreds of holders, but those of a deadlock stay after the others have left.
+    locks.listBlockers(waiter).stream()
+        .sorted(Comparator.comparingLong(LockHolder::getFirstGrantId))
+        .limit(MAX_REPORTED_BLOCKER_COUNT)
+        .forEach(blocker -> reportLongWait(waiter, blocker));
   }
 
   private void reportLongWait(LockHolder waiter, LockHolder blocker) {

@@ -104,8 +104,7 @@ public final class LockingService {
               reader.readRows(
                   request.reads(),
                   holder,
-                  (mode == LockMode.CHAINED
-                          || (mode == LockMode.WRITE && group.node().isVersionActive(9)))
+                  (mode == LockMode.CHAINED || mode == LockMode.WRITE)
                       && requested.stream().anyMatch(locks::hasQueue));
           if (request.mode().isExplicit() && response instanceof Response.LockedRows rows) {
             explicitLocks.grantLocks(request, fields.locksKey(), rows, holder, call);

@@ -2,24 +2,16 @@ package dev.muro.server;
 
 import static dev.muro.server.TestCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * The previous release cannot read the creation number of a foreign key, which orders its action,
- * nor its declared order and its suspension.
- */
-class ForeignKeyOrderUpgradeTest {
-  @ParameterizedTest
-  @CsvSource({"8, older_table", "9, newer_table"})
-  void onlyFinalizedClusterOrdersKeysByTheirAge(
-      int activeVersion, String expectedFirst, @TempDir Path directory) throws Exception {
-    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, activeVersion);
+class ForeignKeyOrderTest {
+  @Test
+  void keysActInTheOrderOfTheirCreation(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1);
         Connection connection = cluster.connect(0)) {
       executeSql(
           connection,
@@ -33,7 +25,7 @@ class ForeignKeyOrderUpgradeTest {
           "INSERT INTO owners VALUES (1); DELETE FROM owners");
       assertThat(executeSql(connection, "SELECT name FROM log ORDER BY number"))
           .hasSize(2)
-          .startsWith(expectedFirst);
+          .startsWith("newer_table");
 
       executeSql(
           connection,
@@ -41,16 +33,7 @@ class ForeignKeyOrderUpgradeTest {
       assertThat(
               executeSql(
                   connection, "SELECT conkey FROM pg_constraint WHERE conname = 'pairs_b_a_fkey'"))
-          .containsExactly(activeVersion < 9 ? "{1,2}" : "{2,1}");
-
-      String suspension = "ALTER TABLE owners DISABLE TRIGGER ALL";
-      executeSql(connection, "ALTER TABLE owners ENABLE TRIGGER ALL");
-      if (activeVersion < 9) {
-        assertThatThrownBy(() -> executeSql(connection, suspension))
-            .hasMessageContaining("needs protocol version 9");
-      } else {
-        executeSql(connection, suspension);
-      }
+          .containsExactly("{2,1}");
     }
   }
 }

@@ -1,0 +1,28 @@
+package dev.muro.common;
+
+/**
+ * A message, command or stored format that the previous release cannot read. A node uses one only
+ * if {@link ClusterTopology#isActive} allows it. When a release stops supporting the previous
+ * protocol version, it deletes these constants, with the code that runs without them.
+ */
+public enum ClusterFeature {
+  ;
+
+  private final int protocolVersion;
+  private final String description;
+
+  /** Creates a feature of {@code protocolVersion}. An error names it by {@code description}. */
+  @SuppressWarnings("UnusedMethod") // A release starts without constants.
+  ClusterFeature(int protocolVersion, String description) {
+    this.protocolVersion = protocolVersion;
+    this.description = description;
+  }
+
+  int getProtocolVersion() {
+    return protocolVersion;
+  }
+
+  String getDescription() {
+    return description;
+  }
+}
