@@ -16,6 +16,14 @@
       <artifactId>muro-common</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-types</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
     </dependency>

@@ -19,12 +19,16 @@ public enum Errno {
 
   private final String text;
 
-  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   Errno(int errorNumber) {
-    text =
-        MemorySegment.ofAddress(CLibrary.callFunction("strerror", errorNumber))
-            .reinterpret(Long.MAX_VALUE)
-            .getString(0, Charset.forName(System.getProperty("native.encoding")));
+    text = describeError(errorNumber);
+  }
+
+  /** Returns the text of any {@code errorNumber}. */
+  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
+  public static String describeError(int errorNumber) {
+    return MemorySegment.ofAddress(CLibrary.callFunction("strerror", errorNumber))
+        .reinterpret(Long.MAX_VALUE)
+        .getString(0, Charset.forName(System.getProperty("native.encoding")));
   }
 
   /** Returns whether the message of {@code failure} names this error. */

@@ -166,6 +166,26 @@ public final class KeyCodec {
     return KeyDecoder.skipValue(key, offset);
   }
 
+  /** Like {@link #writeValue} for an integer, which is not boxed. */
+  public static void writeIntegerValue(BytesWriter writer, long value, boolean descending) {
+    writeInteger(writer, value, descending ? COMPLEMENT : 0);
+  }
+
+  /** Returns whether the bytes {@code start} to {@code end} of {@code key} are one integer. */
+  public static boolean isInteger(Bytes key, int start, int end) {
+    return KeyDecoder.isInteger(key, start, end);
+  }
+
+  /** Reads the integer of either direction that {@link #isInteger} has found at {@code start}. */
+  public static long readIntegerValue(Bytes key, int start) {
+    return KeyDecoder.readIntegerValue(key, start);
+  }
+
+  /** Returns whether the value that starts with {@code firstByte} is in descending order. */
+  public static boolean isDescending(byte firstByte) {
+    return KeyDecoder.getMask(firstByte & 0xff) != 0;
+  }
+
   /** Maps the bits of a double to a long of the same order, and back. */
   static long flipNegativeBits(long bits) {
     return bits < 0 ? bits ^ Long.MAX_VALUE : bits;

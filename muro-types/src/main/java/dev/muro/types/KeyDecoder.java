@@ -96,8 +96,22 @@ final class KeyDecoder {
     return end > key.length() ? INCOMPLETE : end;
   }
 
+  static boolean isInteger(Bytes key, int start, int end) {
+    if (start >= end || end - start > 1 + Long.BYTES) {
+      return false;
+    }
+    int firstByte = key.get(start) & 0xff;
+    return getIntegerLength(firstByte ^ getMask(firstByte)) == end - start - 1;
+  }
+
+  static long readIntegerValue(Bytes key, int start) {
+    BytesReader reader = new BytesReader(key);
+    reader.skip(start);
+    return readInteger(reader, getMask(key.get(start) & 0xff));
+  }
+
   /** Ascending tags are below 0x80, so the first byte shows the direction. */
-  private static int getMask(int firstByte) {
+  static int getMask(int firstByte) {
     return firstByte > Byte.MAX_VALUE ? KeyCodec.COMPLEMENT : 0;
   }
 

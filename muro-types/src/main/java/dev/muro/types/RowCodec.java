@@ -23,23 +23,23 @@ import org.jspecify.annotations.Nullable;
  * and a value is skipped without being built. The tags are a stored format: never renumber them.
  */
 public final class RowCodec {
-  private static final int NULL = 0;
-  private static final int FALSE = 1;
-  private static final int TRUE = 2;
-  private static final int INTEGER = 3;
-  private static final int SMALL_NUMERIC = 4;
+  public static final int NULL = 0;
+  public static final int FALSE = 1;
+  public static final int TRUE = 2;
+  public static final int INTEGER = 3;
+  public static final int SMALL_NUMERIC = 4;
   private static final int LARGE_NUMERIC = 5;
-  private static final int FLOAT = 6;
+  public static final int FLOAT = 6;
   private static final int STRING = 7;
-  private static final int DATE = 8;
-  private static final int TIMESTAMP = 9;
-  private static final int TIMESTAMPTZ = 10;
+  public static final int DATE = 8;
+  public static final int TIMESTAMP = 9;
+  public static final int TIMESTAMPTZ = 10;
   private static final int INTERVAL = 11;
   private static final int IDENTIFIER = 12;
   private static final int BINARY = 13;
   private static final int PADDED_STRING = 14;
   private static final int REAL = 15;
-  private static final int TIME = 16;
+  public static final int TIME = 16;
   private static final int NAMED_OID = 17;
   private static final int JSON = 18;
   private static final int JSONB = 19;

@@ -10,7 +10,8 @@ import java.lang.management.ManagementFactory;
  */
 public enum DescriptorShare {
   SQL_CONNECTIONS(56),
-  TABLE_FILES(15),
+  TABLE_FILES(10),
+  SEGMENT_FILES(5),
   SPILL_FILES(6),
   PEER_HANDSHAKES(3),
   HTTP_CONNECTIONS(2);

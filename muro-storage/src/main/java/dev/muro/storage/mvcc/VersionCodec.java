@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * holds the timestamp of the entry's oldest version. Its value has that of the version that
  * superseded the entry instead, or its own if it is a tombstone.
  */
-final class VersionCodec {
+public final class VersionCodec {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte TOMBSTONE_KIND = 0;
-  private static final byte VALUE_KIND = 1;
+  public static final byte VALUE_KIND = 1;
   static final byte CHAIN_KIND = 2;
-  static final int HEADER_LENGTH = 1 + Long.BYTES;
+  public static final int HEADER_LENGTH = 1 + Long.BYTES;
   private static final int HISTORY_SUFFIX_LENGTH = 2 + Long.BYTES;
 
   private VersionCodec() {}
@@ -35,7 +35,7 @@ final class VersionCodec {
     return Bytes.wrap(encoded);
   }
 
-  static Bytes decodeNewestKey(Bytes storeKey) {
+  public static Bytes decodeNewestKey(Bytes storeKey) {
     return Bytes.wrap(Arrays.copyOfRange(storeKey.unwrap(), 1, storeKey.length()));
   }
 
@@ -53,7 +53,7 @@ final class VersionCodec {
     return reader;
   }
 
-  static Span getNewestRange(Span span) {
+  public static Span getNewestRange(Span span) {
     return new Span(encodeNewestKey(span.start()), encodeNewestKey(span.end()));
   }
 
@@ -135,7 +135,7 @@ final class VersionCodec {
     return Bytes.wrap(encoded);
   }
 
-  static long decodeTimestamp(Bytes version) {
+  public static long decodeTimestamp(Bytes version) {
     return readLong(version, 1);
   }
 

@@ -1,0 +1,212 @@
+package dev.muro.storage.segment;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.CorruptDataException;
+import dev.muro.common.Span;
+import dev.muro.storage.ColdReadException;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreIterator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable file of entries in key order. Only its {@link SegmentIndex} is in memory, and each
+ * read verifies the checksum of its page. Thread-safe.
+ *
+ * <pre>
+ * (documents, block)..., filter pages, index, trailer: the index's address and the magic number
+ * </pre>
+ *
+ * <p>A read with {@code mayBlock} false throws {@link ColdReadException} unless the page cache has
+ * its bytes.
+ */
+public final class SegmentFile implements AutoCloseable {
+  /** "MuroSeg1". The last character is the version of the format. */
+  static final long MAGIC_NUMBER = 0x4D75726F53656731L;
+
+  private static final int TRAILER_CONTENT_BYTES = 2 * Long.BYTES;
+
+  /** Turns an error of a read into the exception to throw, and reports corruption. */
+  @FunctionalInterface
+  public interface FailureTranslator {
+    StoreException reportFailure(String message, Exception failure);
+  }
+
+  private final Path path;
+  private final PositionalFile file;
+  private final FailureTranslator failures;
+  private final long sizeBytes;
+  private final SegmentIndex index;
+
+  /** Opens {@code path} and reads its index. Blocking. */
+  public SegmentFile(Path path, FailureTranslator failures) {
+    this.path = path;
+    this.failures = failures;
+    file = new PositionalFile(path);
+    try {
+      sizeBytes = Files.size(path);
+      index = readIndex();
+    } catch (NoSuchFileException e) {
+      throw reportFailure(new CorruptDataException("file " + path + " is missing", e));
+    } catch (IOException e) {
+      throw reportFailure(e);
+    } finally {
+      // The descriptors go to the files that are read.
+      file.close();
+    }
+  }
+
+  private SegmentIndex readIndex() throws IOException {
+    long trailerOffset = sizeBytes - TRAILER_CONTENT_BYTES - PageWriter.CHECKSUM_BYTES;
+    if (trailerOffset < 0 || sizeBytes > Integer.MAX_VALUE) {
+      throw new CorruptDataException("file " + path + " has the invalid size " + sizeBytes);
+    }
+    ByteBuffer trailer =
+        ByteBuffer.wrap(
+            readPage(PageWriter.createAddress((int) trailerOffset, TRAILER_CONTENT_BYTES), true));
+    long indexAddress = trailer.getLong();
+    if (trailer.getLong() != MAGIC_NUMBER) {
+      throw new IOException("file " + path + " has an unknown format");
+    }
+    return new SegmentIndex(new BytesReader(Bytes.wrap(readPage(indexAddress, true))));
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public int getRowCount() {
+    return index.getRowCount();
+  }
+
+  /** Returns the smallest range that has all keys. */
+  public Span getKeyRange() {
+    return new Span(index.getFirstKey(0), index.getFirstKey(index.getBlockCount()));
+  }
+
+  SegmentIndex getIndex() {
+    return index;
+  }
+
+  /** Estimates the bytes that {@code range} takes, at the granularity of a block. */
+  long estimateSizeBytes(Span range) {
+    long blockBytes =
+        index.estimateBytesBelow(range.end()) - index.estimateBytesBelow(range.start());
+    return blockBytes * sizeBytes / index.getFilter().offset();
+  }
+
+  /** Returns the value of {@code key}, or null if it is absent. */
+  public @Nullable Bytes get(Bytes key, boolean mayBlock) {
+    if (index.getBounds().excludesKey(key) || !passesFilter(key, mayBlock)) {
+      return null;
+    }
+    try (SegmentBlock block = SegmentBlock.acquire()) {
+      block.load(this, index.findBlock(key), mayBlock);
+      int row = block.findRow(key);
+      return row < block.getRowCount() && block.compareKey(row, key) == 0
+          ? block.readValue(row)
+          : null;
+    }
+  }
+
+  boolean passesFilter(Bytes key, boolean mayBlock) {
+    int hash = FilterPages.computeHash(key);
+    return FilterPages.mayContain(
+        readPage(index.getFilter().findPageAddress(hash), mayBlock), hash);
+  }
+
+  /** Opens an iterator, which reads nothing before its first step. */
+  public StoreIterator openIterator(Span range, Direction direction, boolean mayBlock) {
+    return new SegmentIterator(this, range, direction, mayBlock);
+  }
+
+  /** Reads the whole file, and checks that it has the entries that were written. Blocking. */
+  public void verifyContent() {
+    CRC32C checksum = new CRC32C();
+    try (StoreIterator entries = openIterator(getKeyRange(), Direction.FORWARD, true)) {
+      while (entries.next()) {
+        SegmentWriter.updateContentChecksum(checksum, entries.getKey(), entries.getValue());
+      }
+    }
+    if ((int) checksum.getValue() != index.getContentChecksum()) {
+      throw reportFailure(
+          new CorruptDataException("the entries of file " + path + " have a wrong checksum"));
+    }
+    verifyFilter();
+  }
+
+  /** Verifies the checksum of each page, without decoding the entries. Blocking. */
+  public void verifyPages() {
+    try (SegmentBlock block = SegmentBlock.acquire()) {
+      for (int blockIndex = 0; blockIndex < index.getBlockCount(); blockIndex++) {
+        block.load(this, blockIndex, true);
+        block.visitDocuments(address -> readPage(address, true));
+      }
+    }
+    verifyFilter();
+  }
+
+  private void verifyFilter() {
+    for (int pageIndex = 0; pageIndex < index.getFilter().pageCount(); pageIndex++) {
+      readPage(index.getFilter().getPageAddress(pageIndex), true);
+    }
+  }
+
+  /** Drops the file from the page cache. */
+  public void evictPages() {
+    try {
+      file.evictPages();
+    } catch (IOException e) {
+      throw reportFailure(e);
+    }
+  }
+
+  Bytes readDocument(long address, boolean mayBlock) {
+    return Documents.decodeDocument(
+        readPage(address, mayBlock), PageWriter.getContentLength(address));
+  }
+
+  private byte[] readPage(long address, boolean mayBlock) {
+    byte[] page = new byte[PageWriter.getContentLength(address) + PageWriter.CHECKSUM_BYTES];
+    readPage(address, page, mayBlock);
+    return page;
+  }
+
+  /** Reads the content and the checksum of a page into {@code output}, and verifies them. */
+  void readPage(long address, byte[] output, boolean mayBlock) {
+    int offset = PageWriter.getOffset(address);
+    int contentLength = PageWriter.getContentLength(address);
+    try {
+      if (!file.tryRead(offset, output, contentLength + PageWriter.CHECKSUM_BYTES, mayBlock)) {
+        throw new ColdReadException("a page of a segment is not in memory", null);
+      }
+      if (ByteBuffer.wrap(output).getInt(contentLength)
+          != PageWriter.computeChecksum(output, address)) {
+        throw new CorruptDataException("wrong checksum at offset " + offset + " of file " + path);
+      }
+    } catch (IOException e) {
+      throw reportFailure(e);
+    }
+  }
+
+  private StoreException reportFailure(IOException failure) {
+    return failures.reportFailure("cannot read a segment: " + failure.getMessage(), failure);
+  }
+
+  /** Releases the descriptor. No read may run meanwhile. */
+  @Override
+  public void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,200 @@
+package dev.muro.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.CorruptDataException;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreIterator;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SegmentFileTest {
+  private static final SegmentFile.FailureTranslator FAILURES = StoreException::new;
+
+  @TempDir Path directory;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("muro.seedCount", 30));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reproducesAnyEntries(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    RandomEntries generator = new RandomEntries(random);
+    NavigableMap<Bytes, Bytes> expected = createEntries(generator, random.nextInt(1, 1500));
+    if (random.nextInt(8) == 0) {
+      expected.put(Bytes.EMPTY, Bytes.EMPTY);
+      expected.put(Bytes.of(4, 0), Bytes.of(1));
+    }
+    List<Bytes> probes = new ArrayList<>(expected.keySet());
+    probes.addAll(createEntries(generator, 300).keySet());
+    probes.addAll(List.of(Bytes.EMPTY, Bytes.of(0xFF)));
+    try (SegmentFile file = new SegmentFile(writeFile(expected), FAILURES)) {
+      file.verifyContent();
+      file.verifyPages();
+      assertThat(file.getRowCount()).isEqualTo(expected.size());
+      assertThat(file.estimateSizeBytes(file.getKeyRange())).isEqualTo(file.getSizeBytes());
+      for (Bytes key : probes) {
+        assertThat(file.get(key, true)).isEqualTo(expected.get(key));
+      }
+      for (int round = 0; round < 20; round++) {
+        Bytes first = probes.get(random.nextInt(probes.size()));
+        Bytes second = probes.get(random.nextInt(probes.size()));
+        Span range = new Span(Bytes.min(first, second), Bytes.max(first, second));
+        NavigableMap<Bytes, Bytes> inRange =
+            expected.subMap(range.start(), true, range.end(), false);
+        assertThat(readEntries(file, range, Direction.FORWARD))
+            .isEqualTo(List.copyOf(inRange.entrySet()));
+        assertThat(readEntries(file, range, Direction.REVERSE))
+            .isEqualTo(List.copyOf(inRange.descendingMap().entrySet()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void detectsDamageAnywhereAndReturnsNoWrongEntry(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    NavigableMap<Bytes, Bytes> expected = createEntries(new RandomEntries(random), 300);
+    expected.put(Bytes.of(4, 1), Bytes.ofUtf8("a document ".repeat(100)));
+    Path path = writeFile(expected);
+    byte[] original = Files.readAllBytes(path);
+    for (int round = 0; round < 60; round++) {
+      int offset = round < 24 ? original.length - 1 - round : random.nextInt(original.length);
+      byte[] damaged = round % 6 == 5 ? Arrays.copyOf(original, offset) : original.clone();
+      if (offset < damaged.length) {
+        damaged[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      }
+      Files.write(path, damaged);
+      assertDetectsDamage(path, SegmentFile::verifyPages);
+      assertDetectsDamage(
+          path,
+          file -> {
+            expected.forEach((key, value) -> assertThat(file.get(key, true)).isEqualTo(value));
+            file.verifyContent();
+          });
+    }
+    Files.delete(path);
+    assertDetectsDamage(path, _ -> {});
+  }
+
+  @Test
+  void packsPostingsAndExcludesAbsentKeys() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    NavigableMap<Bytes, Bytes> postings = new TreeMap<>();
+    for (long index = 0; index < 20_000; index++) {
+      long accountId = index / 3 * 7919;
+      long transferId = 2 * random.nextLong(1 << 30);
+      Object[] row = {
+        accountId,
+        transferId,
+        random.nextLong(30_000_000),
+        BigDecimal.valueOf(random.nextLong(-500_000, 500_000), 2),
+        Instant.ofEpochSecond(1_700_000_000 + random.nextInt(2_600_000)),
+        random.nextInt(10) == 0 ? null : "memo " + random.nextInt(8)
+      };
+      postings.put(
+          createPostingKey(accountId, transferId),
+          new BytesWriter()
+              .writeByte(1)
+              .writeLong(index / 1000)
+              .writeRaw(RowCodec.encode(row))
+              .toBytes());
+    }
+    try (SegmentFile file = new SegmentFile(writeFile(postings), FAILURES)) {
+      assertThat(file.getSizeBytes() / postings.size()).isLessThan(18);
+      assertThat(file.getIndex().getBounds().excludesKey(createPostingKey(7919, 1L << 31)))
+          .isTrue();
+      assertThat(
+              LongStream.range(0, 5000)
+                  .filter(index -> file.passesFilter(createPostingKey(7919, 2 * index + 1), true))
+                  .count())
+          .isLessThan(100);
+    }
+  }
+
+  @Test
+  void readsOnAnInterruptedThread() throws IOException {
+    NavigableMap<Bytes, Bytes> expected =
+        createEntries(new RandomEntries(new SplittableRandom(1)), 9);
+    try (SegmentFile file = new SegmentFile(writeFile(expected), FAILURES)) {
+      Thread.currentThread().interrupt();
+      try {
+        assertThat(file.get(expected.firstKey(), true)).isEqualTo(expected.firstEntry().getValue());
+      } finally {
+        assertThat(Thread.interrupted()).isTrue();
+      }
+      assertThat(file.get(expected.lastKey(), false)).isEqualTo(expected.lastEntry().getValue());
+    }
+  }
+
+  private static Bytes createPostingKey(long accountId, long transferId) {
+    return Bytes.of(4, 0, 0, 1, 0).concat(KeyCodec.encode(accountId, transferId));
+  }
+
+  private static void assertDetectsDamage(Path path, Consumer<SegmentFile> reading) {
+    assertThatThrownBy(
+            () -> {
+              try (SegmentFile file = new SegmentFile(path, FAILURES)) {
+                reading.accept(file);
+              }
+            })
+        .isInstanceOf(StoreException.class)
+        .hasCauseInstanceOf(CorruptDataException.class);
+  }
+
+  private static NavigableMap<Bytes, Bytes> createEntries(RandomEntries generator, int count) {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    for (int index = 0; index < count; index++) {
+      entries.put(generator.createKey(300), generator.createVersion());
+    }
+    return entries;
+  }
+
+  private Path writeFile(NavigableMap<Bytes, Bytes> entries) throws IOException {
+    Path path = directory.resolve("test.segment");
+    try (SegmentWriter writer = new SegmentWriter(path)) {
+      for (Map.Entry<Bytes, Bytes> entry : entries.entrySet()) {
+        writer.addEntry(entry.getKey(), entry.getValue());
+      }
+      writer.finishFile();
+    }
+    return path;
+  }
+
+  private static List<Map.Entry<Bytes, Bytes>> readEntries(
+      SegmentFile file, Span range, Direction direction) {
+    List<Map.Entry<Bytes, Bytes>> entries = new ArrayList<>();
+    try (StoreIterator iterator = file.openIterator(range, direction, true)) {
+      while (iterator.next()) {
+        entries.add(Map.entry(iterator.getKey(), iterator.getValue()));
+      }
+    }
+    return entries;
+  }
+}
