@@ -2,11 +2,14 @@ package dev.muro.bench;
 
 import dev.muro.bench.bank.BankParameters;
 import dev.muro.bench.bank.IdLayout;
+import dev.muro.bench.bank.LoadOrder;
 import dev.muro.bench.bank.Profile;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.LayoutMode;
 import dev.muro.bench.driver.LoadSchedule;
+import dev.muro.bench.driver.ReadForm;
 import dev.muro.bench.driver.Scenario;
+import dev.muro.bench.driver.Surge;
 import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.driver.TransferKeys;
@@ -31,8 +34,12 @@ public final class BenchOptions implements Cloneable {
 
   private static final int DEFAULT_SECONDS = 120;
 
-  /** Gives ramps of 30 s, and holds the burst for 60 s. */
+  /** Gives ramps of 30 s, and holds a burst or an overload for 60 s. */
   private static final int DEFAULT_BURST_SECONDS = 180;
+
+  private static final int DEFAULT_RESTART_SECONDS = 300;
+  private static final int OVERLOAD_CONNECTION_COUNT = 10_000;
+  private static final int OVERLOAD_FACTOR = 3;
 
   /** With fewer cores, the probe would take one from the tellers, the emulator or the nodes. */
   private static final int MIN_CORES_FOR_PROBE = 8;
@@ -58,7 +65,8 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--seconds",
-      description = "Measured time, after the warm-up. Default: 120; 180 for burst.")
+      description =
+          "Measured time, after the warm-up. Default: 120; 180 for burst and overload; 300 for restart.")
   public @Nullable Integer seconds;
 
   @Option(names = "--rate", description = "Teller operations per second, over all sites.")
@@ -72,7 +80,8 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--connections",
-      description = "Teller connections over all sites. Default: by the peak rate.")
+      description =
+          "Teller connections over all sites. Default: by the peak rate; 10,000 in overload.")
   public @Nullable Integer connectionCount;
 
   @Option(
@@ -82,6 +91,15 @@ public final class BenchOptions implements Cloneable {
 
   @Option(names = "--transfer-form", description = "${COMPLETION-CANDIDATES}. Default: plain.")
   public TransferForm transferForm = TransferForm.PLAIN;
+
+  @Option(names = "--read-form", description = "${COMPLETION-CANDIDATES}. Default: prepared.")
+  public ReadForm readForm = ReadForm.PREPARED;
+
+  @Option(
+      names = "--capacity",
+      description =
+          "In overload, the hot site's capacity in operations per second. Default: a run of capacity measures it first.")
+  public @Nullable Integer capacity;
 
   @Option(
       names = "--sequence-cache",
@@ -114,6 +132,22 @@ public final class BenchOptions implements Cloneable {
   public @Nullable Integer documentBytes;
 
   @Option(
+      names = "--posting-document-bytes",
+      description = "Size of the document of each new posting. Default: --document-bytes.")
+  public @Nullable Integer postingDocumentBytes;
+
+  @Option(
+      names = "--load-order",
+      description = "account or month: the order in which the history is loaded. Default: account.")
+  public LoadOrder loadOrder = LoadOrder.ACCOUNT;
+
+  @Option(
+      names = "--evict-seconds",
+      paramLabel = "N",
+      description = "Drop the nodes' files from the page cache every N seconds.")
+  public @Nullable Integer evictSeconds;
+
+  @Option(
       names = "--min-warm-up-seconds",
       description = "Shortest warm-up. Default: ${DEFAULT-VALUE}.")
   public int minWarmUpSeconds = 20;
@@ -127,7 +161,7 @@ public final class BenchOptions implements Cloneable {
   @Option(
       names = "--load-connections",
       description =
-          "Parallel COPY connections per loading site. Default: 8; 4 for the profile region; 1 with --site.")
+          "Parallel COPY connections per loading site. Default: 8; 4 for the profiles region and deep; 1 with --site.")
   public @Nullable Integer loadConnectionCount;
 
   @Option(
@@ -137,7 +171,8 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-at-head-office",
-      description = "With --site or the profile region, load all regions through the head office.")
+      description =
+          "With --site or the profiles region and deep, load all regions through the head office.")
   boolean loadsAtHeadOffice;
 
   @Option(names = "--reload", description = "Drop the tables of an earlier run and load again.")
@@ -176,7 +211,7 @@ public final class BenchOptions implements Cloneable {
   @Option(
       names = "--hot-rate",
       description =
-          "The hot site's operations per second at the peak, while the other sites keep their rates. Default: 60%% of --rate moves there.")
+          "The hot site's operations per second at the peak, while the other sites keep their rates. Default: 60%% of --rate moves there; 20,400 for the profile deep without --rate.")
   public @Nullable Integer hotOperationsPerSecond;
 
   @Option(
@@ -227,6 +262,18 @@ public final class BenchOptions implements Cloneable {
       throw new IllegalArgumentException(
           "--overdraft-percent is %d but must be between 0 and 100".formatted(overdraftPercent));
     }
+    requireAtLeast("--capacity", Objects.requireNonNullElse(capacity, 1), 1);
+    requireAtLeast("--evict-seconds", Objects.requireNonNullElse(evictSeconds, 1), 1);
+    requireAtLeast(
+        "--posting-document-bytes", Objects.requireNonNullElse(postingDocumentBytes, 0), 0);
+    if (siteName != null
+        && (scenario == Scenario.RESTART || (scenario == Scenario.OVERLOAD && capacity == null))) {
+      throw new IllegalArgumentException(
+          "restart cannot run with --site, and overload then needs --capacity");
+    }
+    if (scenario == Scenario.PAYROLL && transferKeys == TransferKeys.GLOBAL) {
+      throw new IllegalArgumentException("payroll cannot run with --transfer-keys global");
+    }
     requireAtLeast("--update-rate", peakUpdateRate, 1);
     requireAtLeast("--audit-repeats", auditRepeatCount, scenario == Scenario.AUDITS ? 1 : 0);
     if (Boolean.TRUE.equals(probeRequested) && !supportsProbe()) {
@@ -253,7 +300,7 @@ public final class BenchOptions implements Cloneable {
 
   /** Returns whether a single generator loads each region through its own site, as with --site. */
   boolean loadsThroughEachSite() {
-    return profile == Profile.REGION && !loadsAtHeadOffice;
+    return (profile == Profile.REGION || profile == Profile.DEEP) && !loadsAtHeadOffice;
   }
 
   /** Returns the connections for each of this process's {@code shareCount} shares. */
@@ -265,7 +312,12 @@ public final class BenchOptions implements Cloneable {
 
   int getSeconds() {
     return Objects.requireNonNullElse(
-        seconds, scenario == Scenario.BURST ? DEFAULT_BURST_SECONDS : DEFAULT_SECONDS);
+        seconds,
+        switch (scenario) {
+          case BURST, OVERLOAD -> DEFAULT_BURST_SECONDS;
+          case RESTART -> DEFAULT_RESTART_SECONDS;
+          default -> DEFAULT_SECONDS;
+        });
   }
 
   /**
@@ -296,10 +348,14 @@ public final class BenchOptions implements Cloneable {
     if (hotSiteName != null) {
       schedule = schedule.withHotSite(findSiteIndex("--hot-site", hotSiteName, siteNames));
     }
-    if (hotOperationsPerSecond != null) {
-      requireAtLeast("--hot-rate", hotOperationsPerSecond, 1);
+    Integer hotRate =
+        hotOperationsPerSecond == null && operationsPerSecond == null && scenario.hasPeak()
+            ? profile.findHotRate()
+            : hotOperationsPerSecond;
+    if (hotRate != null) {
+      requireAtLeast("--hot-rate", hotRate, 1);
       requireAtLeast("the site count for --hot-rate", siteNames.size(), 2);
-      schedule = schedule.withHotRate((double) hotOperationsPerSecond / getOperationsPerSecond());
+      schedule = schedule.withHotRate((double) hotRate / getOperationsPerSecond());
     }
     List<Integer> guestSites =
         scenario == Scenario.SHIFT && shiftSiteName != null
@@ -315,10 +371,31 @@ public final class BenchOptions implements Cloneable {
         cluster.findNearestSite(schedule.hotSiteIndex()),
         transferKeys,
         transferForm,
+        readForm,
+        Objects.requireNonNullElse(
+            postingDocumentBytes, createBankParameters(siteNames.size()).documentBytes()),
+        createSurge(schedule, duration),
         new TrafficPlan.Payroll(paysHomeRegion, overdraftPercent / 100.0),
         hasClientFaults,
-        connectionCount,
+        connectionCount == null && scenario == Scenario.OVERLOAD
+            ? Integer.valueOf(OVERLOAD_CONNECTION_COUNT)
+            : connectionCount,
         siteName == null ? null : findSiteIndex("--site", siteName, siteNames));
+  }
+
+  /** An overload lasts a third of the run, and is followed by a quarter at payday's rate. */
+  private Surge createSurge(LoadSchedule schedule, Duration duration) {
+    double peakRate = schedule.getPeakRateFactor() * getOperationsPerSecond();
+    long runNanos = duration.toNanos();
+    if (scenario == Scenario.CAPACITY) {
+      return new Surge(
+          schedule.peakStartNanos(), runNanos, 0, (LoadSchedule.BURST_FACTOR - 1) * peakRate);
+    }
+    if (scenario != Scenario.OVERLOAD || capacity == null) {
+      return Surge.NONE;
+    }
+    double addedRate = Math.max(0, (double) OVERLOAD_FACTOR * capacity - peakRate);
+    return new Surge(runNanos / 12 * 5, runNanos / 12 * 9, addedRate, addedRate);
   }
 
   private static int findSiteIndex(String option, String siteName, List<String> siteNames) {

@@ -7,6 +7,7 @@ import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ReportPrinter;
+import dev.muro.bench.report.SurgeStatistics;
 import dev.muro.bench.site.CompletionLog;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -16,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One run of the benchmark: load, warm-up, measurement and check. The entry point for Java callers.
@@ -43,6 +43,12 @@ public final class Benchmark {
   public static BenchReport run(
       Path clusterPath, BenchOptions options, LocalAccess localAccess, PrintStream output)
       throws IOException, SQLException, InterruptedException {
+    if (options.scenario == Scenario.RESTART && localAccess.faultInjector() == null) {
+      throw new IllegalArgumentException("the scenario restart needs a local cluster; pass --dir");
+    }
+    if (options.scenario == Scenario.OVERLOAD && options.capacity == null) {
+      return runAfterMeasuringCapacity(clusterPath, options, localAccess, output);
+    }
     CompletionLog log = new CompletionLog();
     Path logPath = options.latencyLogPath;
     BenchReport report =
@@ -57,13 +63,31 @@ public final class Benchmark {
     return report;
   }
 
+  /** Returns the report of the measurement of the capacity if that has failed. */
+  private static BenchReport runAfterMeasuringCapacity(
+      Path clusterPath, BenchOptions options, LocalAccess localAccess, PrintStream output)
+      throws IOException, SQLException, InterruptedException {
+    BenchOptions capacityOptions = options.clone();
+    capacityOptions.scenario = Scenario.CAPACITY;
+    capacityOptions.connectionCount = null;
+    BenchReport report = run(clusterPath, capacityOptions, localAccess, output);
+    if (report.computeExitCode() != 0) {
+      return report;
+    }
+    BenchOptions overloadOptions = options.clone();
+    overloadOptions.capacity =
+        (int) Math.ceil(SurgeStatistics.findCapacity(report.scenario().surge()));
+    overloadOptions.reload = false;
+    return run(clusterPath, overloadOptions, localAccess, output);
+  }
+
   /** Only loads the bank, unless it is already there. */
   public static void loadData(Path clusterPath, BenchOptions options, PrintStream output)
       throws IOException, SQLException, InterruptedException {
     loadWholeBank(RunSetup.create(clusterPath, options, output));
   }
 
-  private static @Nullable Double loadWholeBank(RunSetup setup)
+  private static RunSetup.Load loadWholeBank(RunSetup setup)
       throws SQLException, InterruptedException {
     int siteCount = setup.plan().schedule().siteCount();
     return setup.loadBank(
@@ -74,10 +98,10 @@ public final class Benchmark {
 
   private static BenchReport runPhases(
       RunSetup setup, LocalAccess localAccess, Consumer<Completion> listener)
-      throws SQLException, InterruptedException {
+      throws IOException, SQLException, InterruptedException {
     CompletableFuture<List<Audit>> audits = setup.createAudits();
-    Double loadSeconds = loadWholeBank(setup);
-    BankState initialState = setup.prepareRun();
+    RunSetup.Load load = loadWholeBank(setup);
+    BankState initialState = setup.prepareRun(load);
     try (TrafficRun traffic =
         new TrafficRun(
             setup, localAccess, audits.join(), initialState.findMaxUpdateId(), listener)) {
@@ -90,7 +114,7 @@ public final class Benchmark {
               : traffic.addIdleAuditTimes(
                   traffic.measureTellers(warmUp, System.nanoTime() + MEASUREMENT_DELAY.toNanos()));
       return setup.createReport(
-          loadSeconds,
+          load,
           connectionCount,
           measurement,
           setup.checkAnswers(initialState, setup.readFinalState()));

@@ -6,6 +6,7 @@ import dev.muro.bench.report.AuditTimes;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.ScenarioReport;
+import dev.muro.bench.report.TimeBreakdown;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +19,12 @@ record Measurement(
     ScenarioReport scenario,
     LayoutMonitor.@Nullable Report layout,
     List<AuditTimes> audits,
-    BenchReport.Resources resources) {
+    BenchReport.Resources resources,
+    List<TimeBreakdown.NodeTime> nodeTimes) {
   Measurement withIdleAuditTimes(List<AuditRunner.Execution> idleExecutions) {
     List<AuditTimes> times =
         audits.stream().map(audit -> audit.withIdleTime(idleExecutions)).toList();
-    return new Measurement(warmUp, tellers, probe, outage, scenario, layout, times, resources);
+    return new Measurement(
+        warmUp, tellers, probe, outage, scenario, layout, times, resources, nodeTimes);
   }
 }

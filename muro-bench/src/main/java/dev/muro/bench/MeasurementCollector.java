@@ -1,7 +1,6 @@
 package dev.muro.bench;
 
 import dev.muro.bench.driver.Completion;
-import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
@@ -11,6 +10,8 @@ import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.RunStatistics;
 import dev.muro.bench.report.ScenarioReport;
+import dev.muro.bench.report.SurgeStatistics;
+import dev.muro.bench.report.TimeBreakdown;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ final class MeasurementCollector {
   private final LoadSchedule schedule;
   private final Scenario scenario;
   private final RunStatistics statistics;
+  private final SurgeStatistics surge;
   private final long startNanos;
 
   /** Follows the hot region in {@code outage} and {@code shift}. */
@@ -32,6 +34,7 @@ final class MeasurementCollector {
     schedule = setup.plan().schedule();
     scenario = setup.options().scenario;
     statistics = new RunStatistics(setup.context().cluster(), schedule, startNanos);
+    surge = new SurgeStatistics(schedule.hotSiteIndex(), startNanos);
     timeline = new OutageTimeline(schedule.hotSiteIndex(), startNanos);
     if (scenario == Scenario.SHIFT) {
       timeline.recordFault(startNanos + schedule.peakStartNanos());
@@ -46,6 +49,8 @@ final class MeasurementCollector {
     statistics.add(completion, duringAudit);
     if (scenario == Scenario.SHIFT || scenario == Scenario.OUTAGE) {
       timeline.add(completion);
+    } else if (scenario == Scenario.CAPACITY || scenario == Scenario.OVERLOAD) {
+      surge.add(completion);
     }
   }
 
@@ -76,9 +81,10 @@ final class MeasurementCollector {
       BenchReport.@Nullable Probe probe,
       String faultName,
       LayoutMonitor.@Nullable Report layout,
-      InterestRunner.@Nullable Result interestRun,
+      ScenarioReport.Tasks tasks,
       List<AuditTimes> audits,
-      BenchReport.Resources resources) {
+      BenchReport.Resources resources,
+      List<TimeBreakdown.NodeTime> nodeTimes) {
     BenchReport.Tellers latencies = statistics.summarize();
     String substituteSite = setup.getSiteName(setup.plan().substituteSite());
     return new Measurement(
@@ -93,10 +99,12 @@ final class MeasurementCollector {
             scenario == Scenario.REFERENCE && layout != null
                 ? ScenarioReport.countRemoteCommitSteps(latencies.timeline(), layout)
                 : null,
-            interestRun),
+            tasks,
+            surge.summarize()),
         layout,
         audits,
-        resources);
+        resources,
+        nodeTimes);
   }
 
   private ScenarioReport.@Nullable Shift summarizeShift(LayoutMonitor.@Nullable Report layout) {

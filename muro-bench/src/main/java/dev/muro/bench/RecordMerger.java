@@ -4,10 +4,12 @@ import dev.muro.bench.bank.Bank;
 import dev.muro.bench.check.BankState;
 import dev.muro.bench.check.ClientHistory;
 import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ConvergenceDetector;
 import dev.muro.bench.report.ReportPrinter;
+import dev.muro.bench.report.TimeBreakdown;
 import dev.muro.bench.site.HistoryMerger;
 import dev.muro.bench.site.SiteRecord;
 import java.io.IOException;
@@ -62,7 +64,11 @@ final class RecordMerger {
           .addAll(report.check().violationCounts(), report.check().examples());
     }
     return setup.createReport(
-        records.getFirst().report().setup().loadSeconds(),
+        new RunSetup.Load(
+            records.getFirst().report().setup().loadSeconds(),
+            records.stream()
+                .map(record -> record.report().timeBreakdown())
+                .reduce(TimeBreakdown.EMPTY, TimeBreakdown::merge)),
         connectionCount,
         mergeMeasurements(),
         checkAnswers());
@@ -93,12 +99,15 @@ final class RecordMerger {
         hotSite.report().probe(),
         outage == null ? "" : outage.fault(),
         headOffice.layout(),
-        headOffice.scenario().interestRun(),
+        (setup.options().scenario == Scenario.PAYROLL ? hotSite.report() : headOffice)
+            .scenario()
+            .tasks(),
         headOffice.audits(),
         records.stream()
             .map(record -> record.report().resources())
             .reduce(BenchReport.Resources::merge)
-            .orElseThrow());
+            .orElseThrow(),
+        List.of());
   }
 
   private BenchReport.Check checkAnswers() {

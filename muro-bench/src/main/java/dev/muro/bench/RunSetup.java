@@ -11,6 +11,7 @@ import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.check.Violations;
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.FailoverConnection;
+import dev.muro.bench.cluster.PageEvictor;
 import dev.muro.bench.cluster.SiteRouting;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.RunContext;
@@ -19,7 +20,9 @@ import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.report.BenchReport;
+import dev.muro.bench.report.NodeStopwatch;
 import dev.muro.bench.report.RunSummary;
+import dev.muro.bench.report.TimeBreakdown;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -41,6 +44,8 @@ record RunSetup(
   /** Long enough for a whole cluster to restart before the final check. */
   private static final Duration STATE_READ_TIMEOUT = Duration.ofMinutes(3);
 
+  private static final long MIN_SCANNED_ROWS_PER_SECOND = 1_000_000;
+
   static RunSetup create(Path clusterPath, BenchOptions options, PrintStream output)
       throws IOException {
     options.validateRanges();
@@ -53,7 +58,12 @@ record RunSetup(
             new ClientHistory(),
             new Violations(),
             new FailureCounts());
-    return new RunSetup(clusterPath, options, context, options.createTrafficPlan(cluster), output);
+    RunSetup setup =
+        new RunSetup(clusterPath, options, context, options.createTrafficPlan(cluster), output);
+    if (options.evictSeconds != null) {
+      setup.listOwnNodes().forEach(PageEvictor::getDataDirectory);
+    }
+    return setup;
   }
 
   String getSiteName(int siteIndex) {
@@ -64,8 +74,22 @@ record RunSetup(
     return getSiteName(plan.schedule().hotSiteIndex());
   }
 
-  /** Loads {@code shares} at once. Returns the time, or null if the data was already there. */
-  @Nullable Double loadBank(List<LoadShare> shares) throws SQLException, InterruptedException {
+  /** The time of a load, and where it went. */
+  record Load(@Nullable Double seconds, TimeBreakdown breakdown) {
+    /** The data was already there. */
+    static final Load SKIPPED = new Load(null, TimeBreakdown.EMPTY);
+  }
+
+  /** Returns the nodes of the sites whose clients this process runs. */
+  List<ClusterFile.Node> listOwnNodes() {
+    return plan.listClientSites().stream()
+        .flatMap(site -> context.cluster().sites().get(site).nodes().stream())
+        .toList();
+  }
+
+  /** Loads {@code shares} at once. */
+  Load loadBank(List<LoadShare> shares) throws SQLException, InterruptedException {
+    NodeStopwatch stopwatch = new NodeStopwatch(listOwnNodes());
     long startNanos = System.nanoTime();
     int connectionCount = options.getLoadConnectionCount(shares.size());
     List<BankLoader> loaders =
@@ -73,15 +97,25 @@ record RunSetup(
             .map(
                 share ->
                     new BankLoader(
-                        context.bank(), context.cluster(), share, connectionCount, output))
+                        context.bank(),
+                        context.cluster(),
+                        share,
+                        connectionCount,
+                        options.loadOrder,
+                        output))
             .toList();
     if (!BankLoader.loadAllIfAbsent(loaders, options.reload, this::applyLayoutMode)) {
       output.println("load     skipped: the data is already there");
-      return null;
+      return Load.SKIPPED;
     }
     double loadSeconds = (System.nanoTime() - startNanos) / 1e9;
     output.printf("load     finished in %.1f s%n", loadSeconds);
-    return loadSeconds;
+    return new Load(
+        loadSeconds,
+        new TimeBreakdown(
+            loaders.stream().flatMap(loader -> loader.listPhases().stream()).toList(),
+            stopwatch.measureNodes(),
+            List.of()));
   }
 
   private void applyLayoutMode() throws SQLException {
@@ -101,7 +135,8 @@ record RunSetup(
   }
 
   /** Creates the scenario's tables and returns the checked initial state. */
-  BankState prepareRun() throws SQLException, InterruptedException {
+  BankState prepareRun(Load load) throws SQLException, IOException, InterruptedException {
+    BankState knownState;
     try (FailoverConnection connection = connectToHeadOffice()) {
       if (options.scenario == Scenario.REFERENCE) {
         ScenarioTables.createRates(connection);
@@ -119,9 +154,12 @@ record RunSetup(
       if (options.transferForm.includesForm(TransferForm.PROCEDURE)) {
         ScenarioTables.createTransferFunction(connection, options.sequenceCacheSize);
       }
+      knownState = new StateFile(clusterPath, context.bank()).takeState(connection);
     }
-
-    BankState initialState = readState();
+    if (load.seconds() != null) {
+      return BankState.createInitial(context.bank());
+    }
+    BankState initialState = knownState == null ? readState() : knownState;
     initialState.checkConsistency(context.violations());
     return initialState;
   }
@@ -129,7 +167,9 @@ record RunSetup(
   /** Returns null if the state cannot be read. */
   @Nullable BankState readFinalState() throws InterruptedException {
     try {
-      return readState();
+      BankState state = readState();
+      storeState(state);
+      return state;
     } catch (SQLException e) {
       output.printf(
           "check    cannot read the final state: SQLSTATE %s: %s%n",
@@ -138,11 +178,24 @@ record RunSetup(
     }
   }
 
+  private void storeState(BankState state) {
+    try (FailoverConnection connection = connectToHeadOffice()) {
+      new StateFile(clusterPath, context.bank()).storeState(connection, state);
+    } catch (SQLException | IOException e) {
+      output.println("check    the next run will read the state again: " + e.getMessage());
+    }
+  }
+
+  private Duration computeStateTimeout() {
+    return STATE_READ_TIMEOUT.plusSeconds(
+        context.bank().getParameters().historyRowCount() / MIN_SCANNED_ROWS_PER_SECOND);
+  }
+
   private BankState readState() throws SQLException, InterruptedException {
     output.println("check    reading all balances, addresses and transfers");
     try (FailoverConnection connection = connectToHeadOffice()) {
       return connection.callWithRetry(
-          STATE_READ_TIMEOUT,
+          computeStateTimeout(),
           () -> {
             BankState state = BankState.read(context.bank(), connection.getConnection());
             if (options.scenario == Scenario.REFERENCE) {
@@ -157,7 +210,7 @@ record RunSetup(
   }
 
   private FailoverConnection connectToHeadOffice() {
-    return new FailoverConnection(context.cluster(), 0, 0, STATE_READ_TIMEOUT);
+    return new FailoverConnection(context.cluster(), 0, 0, computeStateTimeout());
   }
 
   /** Without both states, the result has only the violations that the clients found at once. */
@@ -179,6 +232,8 @@ record RunSetup(
     return new BenchReport.Setup(
         options.scenario,
         options.transferForm,
+        options.readForm,
+        plan.postingDocumentBytes(),
         context.bank().getParameters(),
         context.cluster().listNodes().size(),
         options.scenario.hasHotSite() ? getHotSiteName() : null,
@@ -189,12 +244,9 @@ record RunSetup(
   }
 
   BenchReport createReport(
-      @Nullable Double loadSeconds,
-      int connectionCount,
-      Measurement measurement,
-      BenchReport.Check check) {
+      Load load, int connectionCount, Measurement measurement, BenchReport.Check check) {
     return new BenchReport(
-        describeRun(loadSeconds, connectionCount),
+        describeRun(load.seconds(), connectionCount),
         RunSummary.summarize(
             measurement.tellers().classes(),
             measurement.audits(),
@@ -208,6 +260,7 @@ record RunSetup(
         measurement.layout(),
         measurement.audits(),
         measurement.resources(),
+        load.breakdown().merge(new TimeBreakdown(List.of(), List.of(), measurement.nodeTimes())),
         context.failures().getEntries(),
         check);
   }

@@ -41,8 +41,8 @@ final class SiteGenerator {
     CompletableFuture<List<Audit>> audits = setup.createAudits();
     setup.output().println("join     waiting for the other sites of run " + runName);
     try (SiteBarrier barrier = SiteBarrier.join(cluster, runName, siteIndex)) {
-      Double loadSeconds = setup.loadBank(List.of(createLoadShare(setup, siteIndex, barrier)));
-      BankState initialState = siteIndex == 0 ? setup.prepareRun() : null;
+      RunSetup.Load load = setup.loadBank(List.of(createLoadShare(setup, siteIndex, barrier)));
+      BankState initialState = siteIndex == 0 ? setup.prepareRun(load) : null;
       long maxUpdateId =
           barrier.awaitStep("prepared", initialState == null ? 0 : initialState.findMaxUpdateId());
       CompletionLog completions = new CompletionLog();
@@ -68,8 +68,7 @@ final class SiteGenerator {
                 .map(BankState::getContent)
                 .toList();
         BenchReport report =
-            setup.createReport(
-                loadSeconds, connectionCount, measurement, setup.checkAnswers(null, null));
+            setup.createReport(load, connectionCount, measurement, setup.checkAnswers(null, null));
         ClientHistory history = setup.context().history();
         new SiteRecord(
                 SiteRecord.FORMAT_VERSION,

@@ -2,12 +2,12 @@ package dev.muro.bench;
 
 import dev.muro.bench.bank.Audit;
 import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.PageEvictor;
 import dev.muro.bench.driver.AuditRunner;
 import dev.muro.bench.driver.ClientFaults;
 import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.HeadOffice;
-import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.PollingProbe;
 import dev.muro.bench.driver.RunContext;
 import dev.muro.bench.driver.Scenario;
@@ -23,14 +23,16 @@ import dev.muro.bench.report.ElectionCounters;
 import dev.muro.bench.report.EmulatorProbe;
 import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.LinkCounters;
+import dev.muro.bench.report.NodeStopwatch;
 import dev.muro.bench.report.ProcessMonitor;
 import dev.muro.bench.report.ProgressMeter;
+import dev.muro.bench.report.ScenarioReport;
+import dev.muro.bench.report.TimeBreakdown;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -52,6 +54,7 @@ final class TrafficRun implements AutoCloseable {
   private final ProcessMonitor processes = new ProcessMonitor();
   private final LayoutMonitor layoutMonitor;
   private final @Nullable PollingProbe probe;
+  private final @Nullable PageEvictor evictor;
 
   /** The audits that this process runs, with the trial balance. */
   private final List<Audit> allAudits;
@@ -93,6 +96,10 @@ final class TrafficRun implements AutoCloseable {
         plan.hasClientsAt(plan.schedule().hotSiteIndex())
             && options.usesProbe(Runtime.getRuntime().availableProcessors());
     probe = usesProbe ? new PollingProbe(context, plan, maxUpdateId) : null;
+    evictor =
+        options.evictSeconds == null
+            ? null
+            : new PageEvictor(setup.listOwnNodes(), Duration.ofSeconds(options.evictSeconds));
   }
 
   /**
@@ -102,7 +109,7 @@ final class TrafficRun implements AutoCloseable {
   int connectTellers() throws InterruptedException {
     restartLayoutSampling(System.nanoTime());
     readLinkCounters();
-    ElectionCounters.read(listOwnNodes());
+    ElectionCounters.read(setup.listOwnNodes());
     localAccess.emulator().takeUsage();
     sampleProcesses();
     return tellers.connect();
@@ -146,18 +153,22 @@ final class TrafficRun implements AutoCloseable {
     tellers.beginMeasurement(startNanos);
     restartLayoutSampling(startNanos);
     LinkCounters linksAtStart = readLinkCounters();
-    ElectionCounters electionsAtStart = ElectionCounters.read(listOwnNodes());
+    ElectionCounters electionsAtStart = ElectionCounters.read(setup.listOwnNodes());
     sleepUntil(startNanos, 0);
     localAccess.emulator().takeUsage();
     Duration cpuAtStart = ProcessMonitor.readOwnCpuTime();
-    CompletableFuture<InterestRunner.Result> interestRun = startInterestRun();
+    ScenarioTasks tasks =
+        new ScenarioTasks(
+            setup, tellers::allocateUpdateId, localAccess.faultInjector(), startNanos);
+    tasks.start();
     ClientFaults clientFaults = new ClientFaults(context, plan.schedule().hotSiteIndex());
     if (plan.hasClientFaults() && plan.hasClientsAt(plan.schedule().hotSiteIndex())) {
       clientFaults.start();
     }
     LayoutMonitor.Report layout;
+    List<TimeBreakdown.NodeTime> nodeTimes;
     try (OutageRun _ = startOutage(measured.getTimeline())) {
-      runUntilEnd(startNanos);
+      nodeTimes = runUntilEnd(startNanos);
       layout = plan.hasClientsAt(0) ? layoutMonitor.stopAndSummarize() : null;
     }
     double clientCores =
@@ -171,7 +182,7 @@ final class TrafficRun implements AutoCloseable {
         probe == null ? null : measured.summarizeProbe(probe.stopAndListCompletions()),
         options.scenario == Scenario.OUTAGE ? describeFault() : "",
         layout,
-        interestRun == null ? null : interestRun.join(),
+        tasks.awaitResult(),
         AuditTimes.summarize(
             allAudits,
             headOffice.awaitExecutions(),
@@ -180,11 +191,12 @@ final class TrafficRun implements AutoCloseable {
         new BenchReport.Resources(
             processes.summarize(plan.duration()),
             readLinkCounters().subtractEarlier(linksAtStart),
-            ElectionCounters.read(listOwnNodes()).subtractEarlier(electionsAtStart),
+            ElectionCounters.read(setup.listOwnNodes()).subtractEarlier(electionsAtStart),
             tellers.getDispatchLagP99Millis(),
             tellers.getSendLagP99Millis(),
             clientCores,
-            emulator));
+            emulator),
+        nodeTimes);
   }
 
   /** Times each audit by itself. The traffic of all sites must have stopped. */
@@ -217,10 +229,11 @@ final class TrafficRun implements AutoCloseable {
             null,
             "",
             null,
-            null,
+            ScenarioReport.Tasks.NONE,
             AuditTimes.summarize(allAudits, executions, startNanos, System.nanoTime()),
             new BenchReport.Resources(
-                List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null))
+                List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null),
+            List.of())
         .withIdleAuditTimes(executions);
   }
 
@@ -236,6 +249,9 @@ final class TrafficRun implements AutoCloseable {
     if (probe != null) {
       probe.close();
     }
+    if (evictor != null) {
+      evictor.close();
+    }
   }
 
   private void restartLayoutSampling(long startNanos) {
@@ -245,33 +261,15 @@ final class TrafficRun implements AutoCloseable {
   }
 
   private LinkCounters readLinkCounters() {
-    return LinkCounters.read(context.cluster(), listOwnNodes());
-  }
-
-  private List<ClusterFile.Node> listOwnNodes() {
-    return plan.listClientSites().stream()
-        .flatMap(site -> context.cluster().sites().get(site).nodes().stream())
-        .toList();
+    return LinkCounters.read(context.cluster(), setup.listOwnNodes());
   }
 
   /** The views are queries too, so only the scenarios about the layout read them often. */
   private Duration getLayoutInterval() {
     return switch (options.scenario) {
       case SHIFT, SPIKES, REFERENCE -> Duration.ofSeconds(1);
-      case STEADY, PAYDAY, BURST, OUTAGE, MONTH_END, HOT_KEYS, EMPLOYER, AUDITS ->
-          Duration.ofSeconds(30);
+      default -> Duration.ofSeconds(30);
     };
-  }
-
-  /** In {@code month-end}, the interest run begins after a third of the measurement. */
-  private @Nullable CompletableFuture<InterestRunner.Result> startInterestRun() {
-    if (options.scenario != Scenario.MONTH_END || !plan.hasClientsAt(0)) {
-      return null;
-    }
-    return CompletableFuture.supplyAsync(
-        () -> InterestRunner.postInterest(context, tellers::allocateUpdateId),
-        CompletableFuture.delayedExecutor(
-            plan.duration().toNanos() / 3, TimeUnit.NANOSECONDS, Thread::startVirtualThread));
   }
 
   /** Returns null in the scenarios without a fault. */
@@ -328,11 +326,19 @@ final class TrafficRun implements AutoCloseable {
         options.alternateAudits ? headOffice.hasAuditedSince(completion.intendedNanos()) : null);
   }
 
-  /** Prints the progress of the measurement, and stops the arrivals and audits at its end. */
-  private void runUntilEnd(long startNanos) throws InterruptedException {
+  /**
+   * Prints the progress of the measurement, and stops the arrivals and audits at its end. Returns
+   * where the nodes spent their time from the peak on.
+   */
+  private List<TimeBreakdown.NodeTime> runUntilEnd(long startNanos) throws InterruptedException {
+    NodeStopwatch stopwatch = null;
     processes.discardSamples();
     sampleProcesses();
     for (int elapsedSeconds = 0; elapsedSeconds < options.getSeconds(); ) {
+      if (stopwatch == null
+          && TimeUnit.SECONDS.toNanos(elapsedSeconds) >= plan.schedule().peakStartNanos()) {
+        stopwatch = new NodeStopwatch(setup.listOwnNodes());
+      }
       elapsedSeconds =
           Math.min(elapsedSeconds + ConvergenceDetector.WINDOW_SECONDS, options.getSeconds());
       sleepUntil(startNanos, elapsedSeconds);
@@ -345,6 +351,7 @@ final class TrafficRun implements AutoCloseable {
       printProgress(
           "measure", elapsedSeconds, describeLoad(TimeUnit.SECONDS.toNanos(elapsedSeconds)));
     }
+    return stopwatch == null ? List.of() : stopwatch.measureNodes();
   }
 
   private String describeLoad(long elapsedNanos) {
@@ -354,7 +361,9 @@ final class TrafficRun implements AutoCloseable {
                 Math.round(100 * plan.schedule().getHotShare(elapsedNanos)),
                 setup.getHotSiteName());
     return switch (options.scenario) {
-      case PAYDAY, OUTAGE -> hotShare;
+      case PAYDAY, OUTAGE, RESTART, PAYROLL -> hotShare;
+      case CAPACITY, OVERLOAD ->
+          "%s, and %,.0f/s more".formatted(hotShare, plan.surge().getRate(elapsedNanos - 1));
       case BURST ->
           "%s, %.1f times the rate"
               .formatted(hotShare, plan.schedule().getRateFactor(elapsedNanos));

@@ -2,9 +2,12 @@ package dev.muro.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
 
+import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.Scenario;
+import dev.muro.bench.driver.TrafficPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -42,6 +45,41 @@ class BenchOptionsTest {
     assertThat(schedule.getRateFactor(0)).isEqualTo(1);
     assertThat(schedule.getRateFactor(peakNanos)).isEqualTo(2.25 + 0.75);
     assertThat(schedule.getRateFactor(peakNanos) * schedule.getHotShare(peakNanos)).isEqualTo(2.25);
+  }
+
+  @Test
+  void deepProfileHasTheRealPeakAtItsHotSite() {
+    TrafficPlan plan = createPlan("payday", "--profile=deep");
+
+    assertThat(plan.tellerRate() * plan.schedule().getPeakRateFactor())
+        .isCloseTo(20_400, within(1e-6));
+    assertThat(createPlan("steady", "--profile=deep").schedule().getPeakRateFactor())
+        .isCloseTo(1.0 / 3, within(1e-9));
+  }
+
+  @Test
+  void overloadOffersThreeTimesTheCapacityForSixtySeconds() {
+    TrafficPlan plan = createPlan("overload", "--profile=deep", "--capacity=30000");
+
+    assertThat(plan.connectionCount()).isEqualTo(10_000);
+    assertThat(
+            Stream.of(74, 75, 134, 135)
+                .map(
+                    second ->
+                        Math.round(plan.surge().getRate(Duration.ofSeconds(second).toNanos()))))
+        .containsExactly(0L, 90_000L - 20_400, 90_000L - 20_400, 0L);
+  }
+
+  private static TrafficPlan createPlan(String... arguments) {
+    List<ClusterFile.Site> sites =
+        Stream.of("hq", "r01", "r02")
+            .map(
+                name ->
+                    new ClusterFile.Site(
+                        name,
+                        List.of(new ClusterFile.Node(name + "-1", "127.0.0.1", 0, 0, null, null))))
+            .toList();
+    return parseOptions(arguments).createTrafficPlan(new ClusterFile(sites, List.of(), "", "", ""));
   }
 
   @Test

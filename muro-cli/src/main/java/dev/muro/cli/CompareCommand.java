@@ -103,11 +103,13 @@ final class CompareCommand implements Callable<Integer> {
             options.profile.nodesPerSite,
             linkProfile,
             TopologyFile.EMPTY);
-    if (topology.sites().size() < MIN_SITE_COUNT || options.scenario == Scenario.OUTAGE) {
+    if (topology.sites().size() < MIN_SITE_COUNT
+        || options.scenario == Scenario.OUTAGE
+        || options.scenario == Scenario.RESTART) {
       throw new IllegalArgumentException(
           "compare needs --sites of at least "
               + MIN_SITE_COUNT
-              + " and a scenario other than outage");
+              + " and a scenario other than outage and restart");
     }
     if (!Files.isExecutable(binDirectory.resolve("pgbench"))) {
       throw new IllegalArgumentException("--postgres-bin " + binDirectory + " holds no pgbench");

@@ -5,12 +5,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * An analytic query of the head office with its answer, computed from the generator. Audits read
@@ -58,43 +56,18 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             - Math.ceilDiv(
                 HIGH_RISK_CUSTOMER_COUNT * Bank.RISK_SCORE_LIMIT,
                 bank.getParameters().customerCount());
-    GroupTotals segmentTotals = new GroupTotals();
-    GroupTotals flows = new GroupTotals();
-    GroupTotals dormantAccounts = new GroupTotals();
-    GroupTotals exposure = new GroupTotals();
-    BitSet highRiskCounterparties = new BitSet();
-    long lastMonthRows = 0;
-    long recentRows = 0;
     long customers = bank.getParameters().customerCount();
     long accounts = bank.getParameters().accountCount();
-    for (int account = 0; account < bank.getParameters().accountCount(); account++) {
-      int customer = bank.getCustomerOfAccount(account);
-      int region = bank.getRegionOfCustomer(customer);
-      boolean highRisk = bank.getRiskScore(customer) >= minRiskScore;
-      boolean dormant = true;
-      for (LedgerRow row : bank.generateHistory(account)) {
-        int counterparty = row.counterpartyIndex();
-        dormant &= row.transferId() < dormantSinceMicros;
-        recentRows += row.transferId() < dormantSinceMicros ? 0 : 1;
-        if (highRisk) {
-          highRiskCounterparties.set(counterparty);
-        }
-        if (row.transferId() >= lastMonthMicros) {
-          lastMonthRows++;
-          segmentTotals.add(region + "|" + bank.getSegment(customer), row.amountCents());
-          flows.add(region + "|" + bank.getRegionOfAccount(counterparty), row.amountCents());
-          exposure.add(
-              Integer.toString(bank.getProductId(counterparty)),
-              Math.abs(row.amountCents() - bank.getCreditLimitCents(counterparty)));
-        }
-      }
-      if (dormant) {
-        dormantAccounts.add(
-            Integer.toString(bank.getProductId(account)), bank.getCreditLimitCents(account));
-      }
-    }
+    HistoryTotals totals =
+        IntStream.range(0, bank.getParameters().accountCount())
+            .parallel()
+            .collect(
+                () -> new HistoryTotals(bank, minRiskScore, dormantSinceMicros),
+                HistoryTotals::addAccount,
+                HistoryTotals::addAll);
+    long lastMonthRows = totals.lastMonthRowCount;
     GroupTotals counterpartyHistory = new GroupTotals();
-    highRiskCounterparties.stream()
+    totals.highRiskCounterparties.stream()
         .forEach(
             account ->
                 bank.generateHistory(account)
@@ -117,7 +90,7 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             GROUP BY c.region_id, c.segment
             """
                 .formatted(lastMonth, end),
-            segmentTotals.formatRows(),
+            totals.segmentTotals.formatRows(),
             computeRemoteBytes(bank, 20 * customers + 16 * accounts + 16 * lastMonthRows)),
         new Audit(
             "region_flows",
@@ -132,7 +105,7 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             GROUP BY c.region_id, pc.region_id
             """
                 .formatted(lastMonth, end),
-            flows.formatRows(),
+            totals.flows.formatRows(),
             computeRemoteBytes(bank, 12 * customers + 16 * accounts + 24 * lastMonthRows)),
         new Audit(
             "high_risk_counterparties",
@@ -165,8 +138,8 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             GROUP BY a.product_id
             """
                 .formatted(Bank.formatTimestampConstant(dormantSinceMicros), end),
-            dormantAccounts.formatRows(),
-            computeRemoteBytes(bank, 20 * accounts + 8 * recentRows)),
+            totals.dormantAccounts.formatRows(),
+            computeRemoteBytes(bank, 20 * accounts + 8 * totals.recentRowCount)),
         new Audit(
             "skewed_exposure",
             """
@@ -177,7 +150,7 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             GROUP BY pa.product_id
             """
                 .formatted(lastMonth, end),
-            exposure.formatRows(),
+            totals.exposure.formatRows(),
             computeRemoteBytes(bank, 20 * accounts + 16 * lastMonthRows)));
   }
 
@@ -216,32 +189,5 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             expectedRows.size(),
             missingRows.pollFirst(),
             unexpectedRows.pollFirst());
-  }
-
-  /** Computes {@code count(*), sum(money)} per group. */
-  private static final class GroupTotals {
-    private record Total(long rowCount, long sumCents) {
-      Total add(Total other) {
-        return new Total(rowCount + other.rowCount, sumCents + other.sumCents);
-      }
-    }
-
-    private final Map<String, Total> totals = new TreeMap<>();
-
-    void add(String groupKey, long cents) {
-      totals.merge(groupKey, new Total(1, cents), Total::add);
-    }
-
-    List<String> formatRows() {
-      return totals.entrySet().stream()
-          .map(
-              entry ->
-                  formatRow(
-                      entry.getKey(),
-                      entry.getValue().rowCount(),
-                      Bank.toMoney(entry.getValue().sumCents())))
-          .sorted()
-          .toList();
-    }
   }
 }

@@ -241,19 +241,27 @@ public final class Bank {
 
   /** Returns the account's history, oldest first. A dormant account has none in the second half. */
   public List<LedgerRow> generateHistory(int accountIndex) {
+    return generateHistory(accountIndex, historyStartMicros, historyEndMicros);
+  }
+
+  /** Returns the part of that history from {@code startMicros} up to {@code endMicros}. */
+  List<LedgerRow> generateHistory(int accountIndex, long startMicros, long endMicros) {
     long rowCount = countHistoryRowsBefore(accountIndex + 1) - countHistoryRowsBefore(accountIndex);
     boolean dormant = draw(Attribute.DORMANT, accountIndex) % 100 < DORMANT_PERCENT;
     long periodMicros = (historyEndMicros - historyStartMicros) / (dormant ? 2 : 1);
+    long intervalMicros = periodMicros / Math.max(1, rowCount);
     long accountKey = draw(Attribute.HISTORY, accountIndex);
-    List<LedgerRow> rows = new ArrayList<>((int) rowCount);
-    for (long row = 0; row < rowCount; row++) {
-      long intervalMicros = periodMicros / rowCount;
+    long endRow = Math.min(rowCount, Math.ceilDiv(endMicros - historyStartMicros, intervalMicros));
+    List<LedgerRow> rows = new ArrayList<>();
+    for (long row = (startMicros - historyStartMicros) / intervalMicros; row < endRow; row++) {
       long rowKey = Hashing.hash(accountKey, row);
-      rows.add(
-          new LedgerRow(
-              historyStartMicros + row * intervalMicros + Hashing.hash(rowKey, 0) % intervalMicros,
-              drawCounterparty(rowKey),
-              Hashing.hash(rowKey, 1) % 100_001 - 50_000));
+      long micros =
+          historyStartMicros + row * intervalMicros + Hashing.hash(rowKey, 0) % intervalMicros;
+      if (micros >= startMicros && micros < endMicros) {
+        rows.add(
+            new LedgerRow(
+                micros, drawCounterparty(rowKey), Hashing.hash(rowKey, 1) % 100_001 - 50_000));
+      }
     }
     return rows;
   }
@@ -273,10 +281,14 @@ public final class Bank {
     return counterpartyByRank.apply(rank);
   }
 
-  /** Returns {@code documentBytes} random characters, which LZ4 and Snappy cannot shorten. */
-  public String generateDocument(long documentKey) {
+  String generateDocument(long documentKey) {
+    return generateDocument(documentKey, parameters.documentBytes());
+  }
+
+  /** Returns {@code length} random characters, which LZ4 and Snappy cannot shorten. */
+  public String generateDocument(long documentKey, int length) {
     long streamKey = draw(Attribute.DOCUMENT, documentKey);
-    char[] document = new char[parameters.documentBytes()];
+    char[] document = new char[length];
     long bits = 0;
     for (int index = 0; index < document.length; index++) {
       bits = index % 10 == 0 ? Hashing.hash(streamKey, index) : bits >>> 6;

@@ -37,7 +37,7 @@ public final class BankLoader {
 
   private static final int ROW_BYTES_WITHOUT_DOCUMENT = 120;
   private static final int COPY_MESSAGE_BYTES = 64 << 10;
-  private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(10);
   private static final int PROGRESS_INTERVAL_SECONDS = 5;
 
   static final List<String> SCHEMA =
@@ -78,6 +78,7 @@ public final class BankLoader {
           "customers",
           "products",
           "regions",
+          "bench_state",
           "bench_load");
 
   /** Is called at the head office once the tables exist, before any row is loaded. */
@@ -90,10 +91,18 @@ public final class BankLoader {
   private final ClusterFile cluster;
   private final LoadShare share;
   private final int connectionCount;
+  private final LoadOrder order;
   private final PrintStream progress;
+  private final List<LoadPhase> phases = new ArrayList<>();
 
   public BankLoader(
-      Bank bank, ClusterFile cluster, LoadShare share, int connectionCount, PrintStream progress) {
+      Bank bank,
+      ClusterFile cluster,
+      LoadShare share,
+      int connectionCount,
+      LoadOrder order,
+      PrintStream progress) {
+    this.order = order;
     this.share = share;
     this.bank = bank;
     this.cluster = cluster;
@@ -125,8 +134,17 @@ public final class BankLoader {
         }
       }
       share.barrier().awaitStep("references", 0);
-      for (TableSource table : sources.listRegionalTables(share.firstRegion(), share.endRegion())) {
+      long startNanos = System.nanoTime();
+      for (TableSource table :
+          sources.listRegionalTables(share.firstRegion(), share.endRegion(), order)) {
         loadTable(table);
+        if (table.rowCount() > 0) {
+          phases.add(
+              new LoadPhase(
+                  table.name(),
+                  cluster.sites().get(share.siteIndex()).name(),
+                  (System.nanoTime() - startNanos) / 1e9));
+        }
       }
       share.barrier().awaitStep("loaded", 0);
       if (isHeadOffice) {
@@ -136,6 +154,11 @@ public final class BankLoader {
       }
       return true;
     }
+  }
+
+  /** Returns the tables that {@link #loadIfAbsent} has loaded. */
+  public List<LoadPhase> listPhases() {
+    return List.copyOf(phases);
   }
 
   /** Runs {@link #loadIfAbsent} of all {@code loaders} at once. The first failure ends them. */

@@ -1,6 +1,7 @@
 package dev.muro.bench.bank;
 
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The clusters, data sizes and teller rates of the benchmark. A run takes the sites that it finds.
@@ -12,8 +13,10 @@ public enum Profile {
   PINNED(6, 4, 1, 400_000, 1_000_000, 10_000_000, 100, 34_000),
   /** Five regions with as many customers and accounts as each region of {@link #FULL}. */
   REGION(5, 2, 2, 1_463_000, 3_658_000, 6_000_000, 100, 34_000),
+  /** Three regions with the real accounts and the real history: 67 postings per account. */
+  DEEP(3, 2, 2, 878_000, 2_195_000, 146_000_000, 0, 2_490),
   BANK(41, 2, 0, 1_200_000, 3_000_000, 20_000_000, 100, 34_000),
-  FULL(41, 3, 0, 12_000_000, 30_000_000, 200_000_000, 100, 34_000);
+  FULL(41, 3, 0, 12_000_000, 30_000_000, 2_000_000_000, 0, 34_000);
 
   public final int siteCount;
   public final int nodesPerSite;
@@ -44,6 +47,11 @@ public enum Profile {
     this.historyRowCount = historyRowCount;
     this.documentBytes = documentBytes;
     this.operationsPerSecond = operationsPerSecond;
+  }
+
+  /** Returns the hot site's peak rate, or null if that is a share of the total rate. */
+  public @Nullable Integer findHotRate() {
+    return this == DEEP ? 20_400 : null;
   }
 
   /** Returns the spelling on the command line. */

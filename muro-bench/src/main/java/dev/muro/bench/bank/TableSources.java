@@ -23,7 +23,7 @@ final class TableSources {
   List<TableSource> listTables() {
     return Stream.concat(
             listReferenceTables().stream(),
-            listRegionalTables(0, bank.getParameters().regionCount()).stream())
+            listRegionalTables(0, bank.getParameters().regionCount(), LoadOrder.ACCOUNT).stream())
         .toList();
   }
 
@@ -47,7 +47,7 @@ final class TableSources {
                     Bank.toMoney(Bank.getMonthlyFeeCents(index + 1)))));
   }
 
-  List<TableSource> listRegionalTables(int firstRegion, int endRegion) {
+  List<TableSource> listRegionalTables(int firstRegion, int endRegion, LoadOrder order) {
     BankParameters parameters = bank.getParameters();
     int[] customerOrder =
         sortIndexes(
@@ -57,6 +57,7 @@ final class TableSources {
             customer ->
                 (long) bank.getRegionOfCustomer(customer) * parameters.customerCount()
                     + bank.getCustomerId(customer));
+    int periodCount = order == LoadOrder.MONTH ? parameters.historyMonths() : 1;
     int[] accountOrder =
         Arrays.stream(customerOrder)
             .flatMap(
@@ -81,10 +82,15 @@ final class TableSources {
             (lines, position) -> appendAccount(lines, accountOrder[position])),
         new TableSource(
             "transactions",
-            accountOrder.length,
+            Math.multiplyExact(accountOrder.length, periodCount),
             bank.countHistoryRowsBefore(bank.getFirstAccountOfRegion(endRegion))
                 - bank.countHistoryRowsBefore(bank.getFirstAccountOfRegion(firstRegion)),
-            (lines, position) -> appendHistory(lines, accountOrder[position])));
+            (lines, position) ->
+                appendHistory(
+                    lines,
+                    accountOrder[position % accountOrder.length],
+                    order,
+                    position / accountOrder.length)));
   }
 
   private static int[] sortIndexes(IntStream indexes, IntToLongFunction sortKey) {
@@ -121,9 +127,13 @@ final class TableSources {
         bank.generateDocument(account));
   }
 
-  private void appendHistory(StringBuilder lines, int account) {
+  private void appendHistory(StringBuilder lines, int account, LoadOrder order, int monthIndex) {
     long accountId = bank.getAccountId(account);
-    for (LedgerRow row : bank.generateHistory(account)) {
+    int remainingMonthCount = bank.getParameters().historyMonths() - monthIndex;
+    long startMicros = Bank.getMicrosBeforeHistoryEnd(remainingMonthCount);
+    long endMicros =
+        Bank.getMicrosBeforeHistoryEnd(order == LoadOrder.MONTH ? remainingMonthCount - 1 : 0);
+    for (LedgerRow row : bank.generateHistory(account, startMicros, endMicros)) {
       appendLine(
           lines,
           accountId,

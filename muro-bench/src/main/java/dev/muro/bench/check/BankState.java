@@ -80,7 +80,7 @@ public final class BankState {
   }
 
   /** Returns the state right after loading. */
-  static BankState createInitial(Bank bank) {
+  public static BankState createInitial(Bank bank) {
     BankState state = new BankState(bank);
     Arrays.setAll(state.balanceCents, bank::getInitialBalanceCents);
     Arrays.setAll(state.houseNumbers, bank::getInitialHouseNumber);

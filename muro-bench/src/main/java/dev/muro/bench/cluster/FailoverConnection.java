@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /**
  * One client's connection. It prefers one node; when that fails it tries the site's other nodes and
@@ -38,6 +39,7 @@ public final class FailoverConnection implements AutoCloseable {
   private final SiteRouting routing;
   private final List<Candidate> candidates = new ArrayList<>();
   private final Map<String, PreparedStatement> statements = new HashMap<>();
+  private @Nullable Statement simpleStatement;
   private Duration statementTimeout = Duration.ZERO;
   private volatile int candidateIndex;
   private volatile @Nullable Connection connection;
@@ -106,6 +108,18 @@ public final class FailoverConnection implements AutoCloseable {
       statements.put(sql, statement);
     }
     return statement;
+  }
+
+  /** Returns a statement that sends each text as one message of the simple protocol. */
+  public Statement getSimpleStatement() throws SQLException {
+    if (simpleStatement == null) {
+      Connection open = getConnection();
+      open.unwrap(BaseConnection.class)
+          .getQueryExecutor()
+          .setPreferQueryMode(PreferQueryMode.EXTENDED_FOR_PREPARED);
+      simpleStatement = open.createStatement();
+    }
+    return simpleStatement;
   }
 
   public void execute(String sql) throws SQLException {
@@ -233,6 +247,7 @@ public final class FailoverConnection implements AutoCloseable {
   @Override
   public void close() {
     statements.clear();
+    simpleStatement = null;
     if (connection != null) {
       closeConnection(connection);
       connection = null;

@@ -43,7 +43,7 @@ public record LoadSchedule(
           new LoadSchedule(siteCount, hotSiteIndex, evenShare, false, 0, 0, null);
       case SHIFT, SPIKES, EMPLOYER ->
           new LoadSchedule(siteCount, hotSiteIndex, evenShare, false, sixthNanos, sixthNanos, null);
-      case PAYDAY, BURST, OUTAGE ->
+      case PAYDAY, BURST, OUTAGE, RESTART, CAPACITY, OVERLOAD, PAYROLL ->
           new LoadSchedule(
               siteCount,
               hotSiteIndex,
@@ -84,6 +84,11 @@ public record LoadSchedule(
         (double) (elapsedNanos - burst.rampStartNanos())
             / (burst.holdStartNanos() - burst.rampStartNanos());
     return peakFactor * (1 + (BURST_FACTOR - 1) * Math.clamp(progress, 0, 1));
+  }
+
+  /** Returns the hot site's rate at payday's peak, as a multiple of {@code --rate}. */
+  public double getPeakRateFactor() {
+    return getRateFactor(peakStartNanos) * peakShare;
   }
 
   /** Returns whether {@code elapsedNanos} lies after the ramp to the peak, and before any burst. */

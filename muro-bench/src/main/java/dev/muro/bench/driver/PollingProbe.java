@@ -106,7 +106,7 @@ public final class PollingProbe implements AutoCloseable {
 
   private void runClient(FailoverConnection connection, RequestQueue<Request> queue) {
     try (connection) {
-      Teller teller = new Teller(context, plan.transferKeys(), connection, () -> 0);
+      Teller teller = new Teller(context, plan, connection, () -> 0);
       Request request = null;
       while ((running || !queue.isEmpty()) && !Thread.currentThread().isInterrupted()) {
         request = queue.poll(POLL_TIMEOUT, request != null);

@@ -12,6 +12,14 @@ public enum Scenario {
   BURST,
   /** Payday, whose busy site is lost at the peak and returns later. */
   OUTAGE,
+  /** Payday, with a rolling restart of all nodes at the peak. */
+  RESTART,
+  /** Payday, after which the hot site's rate rises evenly to three times its peak. */
+  CAPACITY,
+  /** Payday, then three times the hot site's capacity, then payday again. */
+  OVERLOAD,
+  /** Payday, and every 20 s one transaction that pays many salaries. */
+  PAYROLL,
   /** One region's customers are served for good from a distant site. */
   SHIFT,
   /** Spikes of one region's traffic alternate between two distant sites. */
@@ -29,9 +37,14 @@ public enum Scenario {
 
   /** Returns whether one site or region has a special role. */
   public boolean hasHotSite() {
+    return hasPeak() || this == SHIFT || this == SPIKES || this == EMPLOYER;
+  }
+
+  /** Returns whether the hot site's rate rises to that of payday. */
+  public boolean hasPeak() {
     return switch (this) {
-      case PAYDAY, BURST, OUTAGE, SHIFT, SPIKES, EMPLOYER -> true;
-      case STEADY, REFERENCE, MONTH_END, HOT_KEYS, AUDITS -> false;
+      case PAYDAY, BURST, OUTAGE, RESTART, CAPACITY, OVERLOAD, PAYROLL -> true;
+      case STEADY, SHIFT, SPIKES, REFERENCE, MONTH_END, HOT_KEYS, EMPLOYER, AUDITS -> false;
     };
   }
 

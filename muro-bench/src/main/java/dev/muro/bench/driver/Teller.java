@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 
 /** Runs operations on one connection, with retries, and records each update's outcome. */
 final class Teller {
+  private static final String OVERLOAD_SQL_STATE = "53000";
   private static final long CONFLICT_BACKOFF_MICROS = 250;
   private static final long FAILURE_BACKOFF_MICROS = 10_000;
   private static final long MAX_BACKOFF_MICROS = 200_000;
@@ -23,16 +24,16 @@ final class Teller {
   private final TellerStatements statements;
   private final TransferStatements transfers;
   private final LongSupplier updateIds;
+  private final boolean retriesRefusals;
+  private boolean wasRefused;
 
   Teller(
-      RunContext context,
-      TransferKeys transferKeys,
-      FailoverConnection connection,
-      LongSupplier updateIds) {
+      RunContext context, TrafficPlan plan, FailoverConnection connection, LongSupplier updateIds) {
     this.context = context;
     this.connection = connection;
-    this.statements = new TellerStatements(context, connection);
-    this.transfers = new TransferStatements(context, transferKeys, connection);
+    this.statements = new TellerStatements(context, plan.readForm(), connection);
+    this.transfers = new TransferStatements(context, plan, connection);
+    this.retriesRefusals = plan.scenario() != Scenario.OVERLOAD;
     this.updateIds = updateIds;
   }
 
@@ -41,6 +42,7 @@ final class Teller {
    */
   boolean runRequest(Arrivals.Request request, BooleanSupplier mayAttempt)
       throws InterruptedException {
+    wasRefused = false;
     // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
     if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2
         || !mayAttempt.getAsBoolean()) {
@@ -59,6 +61,11 @@ final class Teller {
           .add(Promise.P2, "%s got a malformed answer: %s", request.draw().operation(), e);
       return false;
     }
+  }
+
+  /** Returns whether the last request ended with a refusal for overload. */
+  boolean wasRefused() {
+    return wasRefused;
   }
 
   private boolean runOperation(Operation operation, BooleanSupplier mayAttempt)
@@ -81,6 +88,10 @@ final class Teller {
         FailureKind kind = tracker.recordFailure(connection.recover(e), sent);
         if (kind != FailureKind.CHECK_VIOLATION) {
           context.failures().add(e, kind);
+        }
+        if (!retriesRefusals && OVERLOAD_SQL_STATE.equals(e.getSQLState())) {
+          wasRefused = true;
+          break;
         }
         if (!tracker.isFinished()) {
           backOff(kind, attemptCount);

@@ -265,7 +265,7 @@ public final class TellerDriver implements AutoCloseable {
       } finally {
         connectedTellers.release();
       }
-      Teller teller = new Teller(context, plan.transferKeys(), connection, this::allocateUpdateId);
+      Teller teller = new Teller(context, plan, connection, this::allocateUpdateId);
       long nextFailbackNanos = System.nanoTime();
       Request request = null;
       while ((serving || !queue.isEmpty()) && !Thread.currentThread().isInterrupted()) {
@@ -307,7 +307,11 @@ public final class TellerDriver implements AutoCloseable {
     long sendNanos = System.nanoTime();
     boolean answered = teller.runRequest(request, () -> !isHandedOver(request));
     if (answered || !isHandedOver(request)) {
-      completions.add(request.createCompletion(sendNanos, answered));
+      Completion completion = request.createCompletion(sendNanos, answered);
+      completions.add(
+          teller.wasRefused()
+              ? completion.withRefusal(System.nanoTime() - request.intendedNanos())
+              : completion);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.muro.bench.check.Interval;
 import dev.muro.bench.check.Read;
 import dev.muro.bench.check.Violations.Promise;
 import dev.muro.bench.cluster.FailoverConnection;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -43,99 +44,116 @@ final class TellerStatements {
   private final Bank bank;
 
   private final FailoverConnection connection;
+  private final ReadForm readForm;
 
-  TellerStatements(RunContext context, FailoverConnection connection) {
+  TellerStatements(RunContext context, ReadForm readForm, FailoverConnection connection) {
+    this.readForm = readForm;
     this.context = context;
     this.bank = context.bank();
     this.connection = connection;
   }
 
+  /** Checks the rows of a query that ran in {@code interval}. */
+  private interface AnswerCheck {
+    void checkRows(ResultSet rows, Interval interval) throws SQLException;
+  }
+
+  private void sendQuery(String sql, Object value, AnswerCheck check) throws SQLException {
+    ReadForm form = readForm.drawForm();
+    Connection session = connection.getConnection();
+    session.setAutoCommit(form != ReadForm.BLOCK);
+    long startNanos = System.nanoTime();
+    try (ResultSet rows =
+        new StatementSender(connection, form == ReadForm.LITERAL)
+            .sendStatement(sql, List.of(value))
+            .getResultSet()) {
+      check.checkRows(rows, new Interval(startNanos, System.nanoTime()));
+    }
+    // Commits a block.
+    session.setAutoCommit(true);
+  }
+
   void readBalanceById(int account) throws SQLException {
-    PreparedStatement statement = connection.prepare(BALANCE_BY_ID);
-    statement.setLong(1, bank.getAccountId(account));
-    readBalance(statement, account);
+    sendQuery(
+        BALANCE_BY_ID,
+        bank.getAccountId(account),
+        (rows, interval) -> checkBalance(account, rows, interval));
   }
 
   void readBalanceByIban(int account) throws SQLException {
-    PreparedStatement statement = connection.prepare(BALANCE_BY_IBAN);
-    statement.setString(1, bank.getIban(account));
-    readBalance(statement, account);
+    sendQuery(
+        BALANCE_BY_IBAN,
+        bank.getIban(account),
+        (rows, interval) -> checkBalance(account, rows, interval));
   }
 
-  private void readBalance(PreparedStatement statement, int account) throws SQLException {
-    long startNanos = System.nanoTime();
-    try (ResultSet rows = statement.executeQuery()) {
-      Interval interval = new Interval(startNanos, System.nanoTime());
-      if (!rows.next() || rows.getLong(1) != bank.getAccountId(account)) {
-        context
-            .violations()
-            .add(Promise.P3, "account %d was not found", bank.getAccountId(account));
-        return;
-      }
+  private void checkBalance(int account, ResultSet rows, Interval interval) throws SQLException {
+    if (!rows.next() || rows.getLong(1) != bank.getAccountId(account)) {
+      context.violations().add(Promise.P3, "account %d was not found", bank.getAccountId(account));
+      return;
+    }
+    context
+        .history()
+        .addRead(new Read.Balance(account, Bank.toCents(rows.getBigDecimal(2)), interval));
+    if (rows.next()) {
       context
-          .history()
-          .addRead(new Read.Balance(account, Bank.toCents(rows.getBigDecimal(2)), interval));
-      if (rows.next()) {
-        context
-            .violations()
-            .add(Promise.P3, "account %d was found twice", bank.getAccountId(account));
-      }
+          .violations()
+          .add(Promise.P3, "account %d was found twice", bank.getAccountId(account));
     }
   }
 
   void readLastTransactions(int account) throws SQLException {
-    PreparedStatement statement = connection.prepare(LAST_TRANSACTIONS);
-    statement.setLong(1, bank.getAccountId(account));
-    long startNanos = System.nanoTime();
-    try (ResultSet rows = statement.executeQuery()) {
-      Interval interval = new Interval(startNanos, System.nanoTime());
-      List<LedgerRow> ledgerRows = new ArrayList<>();
-      while (rows.next()) {
-        ledgerRows.add(
-            new LedgerRow(
-                rows.getLong(1),
-                bank.findAccountIndex(rows.getLong(2)),
-                Bank.toCents(rows.getBigDecimal(3))));
-      }
-      context.history().addRead(new Read.Statement(account, ledgerRows, interval));
-    }
+    sendQuery(
+        LAST_TRANSACTIONS,
+        bank.getAccountId(account),
+        (rows, interval) -> {
+          List<LedgerRow> ledgerRows = new ArrayList<>();
+          while (rows.next()) {
+            ledgerRows.add(
+                new LedgerRow(
+                    rows.getLong(1),
+                    bank.findAccountIndex(rows.getLong(2)),
+                    Bank.toCents(rows.getBigDecimal(3))));
+          }
+          context.history().addRead(new Read.Statement(account, ledgerRows, interval));
+        });
   }
 
   void readCustomerOverview(int customer) throws SQLException {
-    PreparedStatement statement = connection.prepare(CUSTOMER_OVERVIEW);
+    sendQuery(
+        CUSTOMER_OVERVIEW,
+        bank.getCustomerId(customer),
+        (rows, interval) -> checkOverview(customer, rows, interval));
+  }
+
+  private void checkOverview(int customer, ResultSet rows, Interval interval) throws SQLException {
     long customerId = bank.getCustomerId(customer);
-    statement.setLong(1, customerId);
     int firstAccount = bank.getFirstAccountOfCustomer(customer);
     int accountCount = bank.getFirstAccountOfCustomer(customer + 1) - firstAccount;
     BitSet seenAccounts = new BitSet();
-    long startNanos = System.nanoTime();
-    try (ResultSet rows = statement.executeQuery()) {
-      Interval interval = new Interval(startNanos, System.nanoTime());
-      while (rows.next()) {
-        int account = bank.findAccountIndex(rows.getLong(3));
-        if (account < firstAccount
-            || account >= firstAccount + accountCount
-            || seenAccounts.get(account - firstAccount)
-            || !bank.getCustomerName(customer).equals(rows.getString(1))
-            || !Bank.getProductName(bank.getProductId(account)).equals(rows.getString(5))) {
-          context
-              .violations()
-              .add(
-                  Promise.P3,
-                  "customer %d has a wrong row for account %d",
-                  customerId,
-                  rows.getLong(3));
-          return;
-        }
-        seenAccounts.set(account - firstAccount);
+    while (rows.next()) {
+      int account = bank.findAccountIndex(rows.getLong(3));
+      if (account < firstAccount
+          || account >= firstAccount + accountCount
+          || seenAccounts.get(account - firstAccount)
+          || !bank.getCustomerName(customer).equals(rows.getString(1))
+          || !Bank.getProductName(bank.getProductId(account)).equals(rows.getString(5))) {
         context
-            .history()
-            .addRead(
-                new Read.Address(customer, Bank.parseHouseNumber(rows.getString(2)), interval));
-        context
-            .history()
-            .addRead(new Read.Balance(account, Bank.toCents(rows.getBigDecimal(4)), interval));
+            .violations()
+            .add(
+                Promise.P3,
+                "customer %d has a wrong row for account %d",
+                customerId,
+                rows.getLong(3));
+        return;
       }
+      seenAccounts.set(account - firstAccount);
+      context
+          .history()
+          .addRead(new Read.Address(customer, Bank.parseHouseNumber(rows.getString(2)), interval));
+      context
+          .history()
+          .addRead(new Read.Balance(account, Bank.toCents(rows.getBigDecimal(4)), interval));
     }
     if (seenAccounts.cardinality() != accountCount) {
       context
@@ -150,15 +168,13 @@ final class TellerStatements {
   }
 
   void readRate(int rateIndex) throws SQLException {
-    PreparedStatement statement = connection.prepare(RATE_BY_ID);
-    statement.setInt(1, rateIndex);
-    long startNanos = System.nanoTime();
-    try (ResultSet rows = statement.executeQuery()) {
-      Interval interval = new Interval(startNanos, System.nanoTime());
-      context
-          .history()
-          .addRead(new Read.Rate(rateIndex, rows.next() ? rows.getLong(1) : -1, interval));
-    }
+    sendQuery(
+        RATE_BY_ID,
+        rateIndex,
+        (rows, interval) ->
+            context
+                .history()
+                .addRead(new Read.Rate(rateIndex, rows.next() ? rows.getLong(1) : -1, interval)));
   }
 
   void changeRate(int rateIndex, long quote) throws SQLException {

@@ -5,9 +5,9 @@ import dev.muro.bench.check.Interval;
 import dev.muro.bench.check.Read;
 import dev.muro.bench.check.Violations.Promise;
 import dev.muro.bench.cluster.FailoverConnection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -65,12 +65,16 @@ final class TransferStatements {
   /** The money values that the current attempt's statements have returned. */
   private final List<Long> returnedCents = new ArrayList<>();
 
+  private final TrafficPlan plan;
+  private StatementSender sender;
   private int changedRowCount;
 
-  TransferStatements(RunContext context, TransferKeys transferKeys, FailoverConnection connection) {
+  TransferStatements(RunContext context, TrafficPlan plan, FailoverConnection connection) {
+    this.plan = plan;
+    sender = new StatementSender(connection, false);
     this.context = context;
     this.bank = context.bank();
-    this.hasGlobalKeys = transferKeys == TransferKeys.GLOBAL;
+    this.hasGlobalKeys = plan.transferKeys() == TransferKeys.GLOBAL;
     this.connection = connection;
   }
 
@@ -83,6 +87,7 @@ final class TransferStatements {
     Leg debit = new Leg(transfer.payerIndex(), payerId, payeeId, -transfer.amountCents());
     Leg credit = new Leg(transfer.payeeIndex(), payeeId, payerId, transfer.amountCents());
     List<Leg> legs = payerId < payeeId ? List.of(debit, credit) : List.of(credit, debit);
+    sender = new StatementSender(connection, plan.readForm().drawForm() == ReadForm.LITERAL);
     returnedCents.clear();
     changedRowCount = 0;
     switch (transfer.form()) {
@@ -217,17 +222,14 @@ final class TransferStatements {
   }
 
   private void sendPipeline(List<Step> steps) throws SQLException {
-    PreparedStatement statement =
-        connection.prepare(
+    List<Object> values = new ArrayList<>();
+    steps.forEach(step -> values.addAll(step.parameters()));
+    Statement statement =
+        sender.sendStatement(
             pipelines.computeIfAbsent(
-                steps.stream().map(Step::sql).toList(), texts -> String.join("; ", texts)));
-    int parameterIndex = 1;
-    for (Step step : steps) {
-      for (Object value : step.parameters()) {
-        statement.setObject(parameterIndex++, value);
-      }
-    }
-    for (boolean hasRows = statement.execute();
+                steps.stream().map(Step::sql).toList(), texts -> String.join("; ", texts)),
+            values);
+    for (boolean hasRows = statement.getResultSet() != null;
         hasRows || statement.getUpdateCount() >= 0;
         hasRows = statement.getMoreResults()) {
       if (hasRows) {
@@ -253,7 +255,7 @@ final class TransferStatements {
             Bank.toMoney(leg.amountCents()),
             OffsetDateTime.ofInstant(Bank.toInstant(transferId), ZoneOffset.UTC),
             "transfer",
-            bank.generateDocument(transferId + leg.accountId())));
+            bank.generateDocument(transferId + leg.accountId(), plan.postingDocumentBytes())));
   }
 
   private void checkRowCount(long transferId, int expectedRowCount) {

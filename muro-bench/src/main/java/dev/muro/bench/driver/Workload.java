@@ -45,7 +45,18 @@ final class Workload {
           case EMPLOYER ->
               plan.peakUpdateRate()
                   * Math.clamp((double) elapsedNanos / schedule.peakStartNanos(), 0, 1);
-          case STEADY, PAYDAY, BURST, OUTAGE, SHIFT, MONTH_END, HOT_KEYS, AUDITS -> 0;
+          case CAPACITY, OVERLOAD -> plan.surge().getRate(elapsedNanos);
+          case STEADY,
+              PAYDAY,
+              BURST,
+              OUTAGE,
+              RESTART,
+              PAYROLL,
+              SHIFT,
+              MONTH_END,
+              HOT_KEYS,
+              AUDITS ->
+              0;
         };
   }
 
@@ -66,6 +77,7 @@ final class Workload {
               hotRegion,
               plan.guestSites()
                   .get((int) ((elapsedNanos - schedule.peakStartNanos()) / SPIKE_NANOS % 2)));
+      case CAPACITY, OVERLOAD -> generator.drawOperation(hotRegion);
       case EMPLOYER -> generator.drawPayroll(hotRegion, plan.payroll());
       default ->
           addedRate < getReferenceReadRate()

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * counts only in {@code maxSeconds} or {@code failureCount}.
  *
  * @param medianSeconds 0 without an answer
+ * @param firstSeconds the first answer of the run, also in the warm-up; null if there was none
  * @param idleSeconds the fastest execution without other traffic; null if there was none
  * @param wideAreaBytes a median; null unless nothing else ran meanwhile
  */
@@ -21,17 +22,20 @@ public record AuditTimes(
     long failureCount,
     double medianSeconds,
     double maxSeconds,
+    @Nullable Double firstSeconds,
     @Nullable Double idleSeconds,
     @Nullable Long wideAreaBytes,
     long shippingBytes) {
   /** Returns an entry for each of {@code audits}, by name, even if it never had its turn. */
   public static List<AuditTimes> summarize(
       List<Audit> audits, List<Execution> executions, long startNanos, long endNanos) {
-    List<Execution> measured =
-        executions.stream().filter(execution -> execution.getEndNanos() - startNanos >= 0).toList();
+
     return audits.stream()
         .sorted(Comparator.comparing(Audit::name))
-        .map(audit -> summarizeAudit(audit, selectExecutions(measured, audit.name()), endNanos))
+        .map(
+            audit ->
+                summarizeAudit(
+                    audit, selectExecutions(executions, audit.name()), startNanos, endNanos))
         .toList();
   }
 
@@ -44,12 +48,18 @@ public record AuditTimes(
         failureCount,
         medianSeconds,
         maxSeconds,
+        firstSeconds,
         seconds.isEmpty() ? null : seconds.getFirst(),
         wideAreaBytes,
         shippingBytes);
   }
 
-  private static AuditTimes summarizeAudit(Audit audit, List<Execution> executions, long endNanos) {
+  private static AuditTimes summarizeAudit(
+      Audit audit, List<Execution> allExecutions, long startNanos, long endNanos) {
+    List<Execution> executions =
+        allExecutions.stream()
+            .filter(execution -> execution.getEndNanos() - startNanos >= 0)
+            .toList();
     List<Double> allSeconds = listAnswerSeconds(executions);
     List<Double> seconds =
         listAnswerSeconds(
@@ -68,6 +78,11 @@ public record AuditTimes(
         executions.size() - allSeconds.size(),
         seconds.isEmpty() ? 0 : seconds.get(seconds.size() / 2),
         allSeconds.isEmpty() ? 0 : allSeconds.getLast(),
+        allExecutions.stream()
+            .filter(Execution::answered)
+            .min(Comparator.comparingLong(Execution::getEndNanos))
+            .map(execution -> execution.durationNanos() / 1e9)
+            .orElse(null),
         null,
         bytes.isEmpty() ? null : bytes.get(bytes.size() / 2),
         audit.shippingBytes());

@@ -4,7 +4,7 @@ import dev.muro.bench.bank.BankParameters;
 import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.check.Violations;
 import dev.muro.bench.driver.FailureCounts;
-import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.driver.ReadForm;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.outage.OutageReport;
@@ -32,6 +32,7 @@ public record BenchReport(
     LayoutMonitor.@Nullable Report layout,
     List<AuditTimes> audits,
     Resources resources,
+    TimeBreakdown timeBreakdown,
     List<FailureCounts.Entry> failures,
     Check check) {
   public static final int EXIT_WRONG_ANSWER = 1;
@@ -41,6 +42,8 @@ public record BenchReport(
   public record Setup(
       Scenario scenario,
       TransferForm transferForm,
+      ReadForm readForm,
+      int postingDocumentBytes,
       BankParameters bank,
       int nodeCount,
       @Nullable String hotSite,
@@ -161,8 +164,7 @@ public record BenchReport(
         setup.scenario() == Scenario.AUDITS
             ? audits.stream().allMatch(audit -> audit.failureCount() == 0)
             : tellers.total().missCount() < tellers.total().count();
-    InterestRunner.Result interestRun = scenario.interestRun();
-    answered &= interestRun == null || interestRun.failure() == null;
+    answered &= scenario.tasks().hasSucceeded();
     boolean complete =
         check.coverage() != null && failures.stream().noneMatch(FailureCounts.Entry::unexpected);
     boolean faultMissing = setup.scenario() == Scenario.OUTAGE && outage == null;

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -33,8 +34,9 @@ record ProcessSample(
 
   /** Returns nothing if {@code node} is down, or is remote and publishes no such metrics. */
   static Optional<ProcessSample> readNode(ClusterFile.Node node) {
-    Long pid = node.pid();
-    if (pid != null && LOCAL_HOSTS.contains(node.host())) {
+    OptionalLong localPid = findLocalPid(node);
+    if (localPid.isPresent()) {
+      long pid = localPid.getAsLong();
       return readCpuTime(pid)
           .map(cpuTime -> readLocalProcess(pid, (cpuTime.toNanos() - readPollingNanos(pid)) / 1e9));
     }
@@ -54,6 +56,25 @@ record ProcessSample(
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns the process of {@code node} if it runs on this machine. */
+  static OptionalLong findLocalPid(ClusterFile.Node node) {
+    Long pid = node.pid();
+    String directory = node.dataDirectory();
+    return pid != null
+            && (LOCAL_HOSTS.contains(node.host())
+                || (directory != null && Files.isDirectory(Path.of(directory))))
+        ? OptionalLong.of(pid)
+        : OptionalLong.empty();
+  }
+
+  /** Returns the number in the line that starts with {@code name}, or 0. */
+  static long parseField(List<String> lines, String name) {
+    return lines.stream()
+        .filter(line -> line.startsWith(name))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+        .sum();
   }
 
   static Optional<Duration> readCpuTime(long pid) {
@@ -86,10 +107,7 @@ record ProcessSample(
           cpuSeconds,
           parseStealSeconds(
               Files.readAllLines(Path.of("/proc/stat")), CoreList.parseAllowedCores(statusLines)),
-          statusLines.stream()
-              .filter(line -> line.startsWith("VmHWM:"))
-              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-              .sum());
+          parseField(statusLines, "VmHWM:"));
     } catch (IOException _) {
       // The process has just exited, or this system has no procfs.
       return new ProcessSample(pid, timeNanos, cpuSeconds, Double.NaN, 0);

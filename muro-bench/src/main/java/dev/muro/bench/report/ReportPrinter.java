@@ -6,6 +6,7 @@ import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.OperationClass;
+import dev.muro.bench.driver.PayrollRunner;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
 import dev.muro.bench.report.BenchReport.Latencies;
@@ -55,6 +56,7 @@ public final class ReportPrinter {
     printAudits();
     if (report.setup().scenario() != Scenario.AUDITS) {
       printResources();
+      new BreakdownPrinter(report, output).printBreakdown();
     }
     printFailures();
     if (report.tellers().countOperations() > 0) {
@@ -65,12 +67,13 @@ public final class ReportPrinter {
   private void printSetup() {
     BenchReport.Setup setup = report.setup();
     printLine(
-        "%n%s: %d sites, %d nodes, %,d accounts with %s identifiers, %s transfers, seed %d",
+        "%n%s: %d sites, %d nodes, %,d accounts with %s identifiers, %s reads, %s transfers, seed %d",
         setup.scenario(),
         setup.bank().regionCount(),
         setup.nodeCount(),
         setup.bank().accountCount(),
         setup.bank().idLayout(),
+        setup.readForm(),
         setup.transferForm(),
         setup.bank().seed());
     if (setup.scenario() != Scenario.AUDITS) {
@@ -263,7 +266,25 @@ public final class ReportPrinter {
     if (scenario.remoteCommitSteps() != null) {
       printLine("%nRemote commit steps for rates: %,d", scenario.remoteCommitSteps());
     }
-    InterestRunner.Result interestRun = scenario.interestRun();
+    for (PayrollRunner.Result payroll : scenario.tasks().payrolls()) {
+      printLine(
+          "Payroll of %,d salaries: %.2f s (target 2 s), %d attempts, %s",
+          payroll.salaryCount(),
+          payroll.seconds(),
+          payroll.attemptCount(),
+          payroll.committed() ? "committed" : "FAILED");
+    }
+    ScenarioReport.Restart restart = scenario.tasks().restart();
+    if (restart != null) {
+      printLine(
+          "%nRolling restart from %.0f s to %.0f s of %d s%s",
+          restart.startSeconds(),
+          restart.endSeconds(),
+          report.setup().seconds(),
+          restart.failure() == null ? "" : "; FAILED with " + restart.failure());
+    }
+    printSurge(scenario.surge());
+    InterestRunner.Result interestRun = scenario.tasks().interestRun();
     if (interestRun != null) {
       printLine(
           "%nInterest run: %.1f s, %d attempts, %s",
@@ -271,6 +292,39 @@ public final class ReportPrinter {
           interestRun.attemptCount(),
           interestRun.failure() == null ? "committed" : "FAILED with " + interestRun.failure());
     }
+  }
+
+  private void printSurge(List<SurgeStatistics.Window> windows) {
+    if (windows.isEmpty()) {
+      return;
+    }
+    printLine(
+        "%n%-16s %9s | %9s %9s | %9s %9s | %9s",
+        report.setup().hotSite() + ", per second",
+        "offered",
+        "answered",
+        "p99, ms",
+        "refused",
+        "p99, ms",
+        "missed");
+    for (SurgeStatistics.Window window : windows) {
+      printLine(
+          "  from %5d s   %,9.0f | %,9.0f %9.1f | %,9.0f %9.1f | %,9.0f",
+          window.startSecond(),
+          window.offeredRate(),
+          window.answerRate(),
+          window.answerP99Ms(),
+          window.refusalRate(),
+          window.refusalP99Ms(),
+          window.missRate());
+    }
+    printLine(
+        "Most answers in %d s: %,.0f/s%s",
+        SurgeStatistics.WINDOW_SECONDS,
+        SurgeStatistics.findCapacity(windows),
+        windows.stream().anyMatch(SurgeStatistics.Window::isSaturated)
+            ? ""
+            : "; the site kept up, so its capacity is higher");
   }
 
   private void printLayout(LayoutMonitor.Report layout) {
@@ -345,23 +399,25 @@ public final class ReportPrinter {
 
   private void printAudits() {
     printLine(
-        "%n%-28s %9s %6s | %9s %9s %9s | %12s %12s",
+        "%n%-28s %9s %6s | %9s %9s %9s %9s | %12s %12s",
         "Head office",
         "answered",
         "failed",
         "median, s",
         "max, s",
+        "first, s",
         "idle, s",
         "wide-area MB",
         "shipping MB");
     for (AuditTimes audit : report.audits()) {
       printLine(
-          "  %-26s %9d %6d | %9.3f %9.3f %9s | %12s %12.2f",
+          "  %-26s %9d %6d | %9.3f %9.3f %9s %9s | %12s %12.2f",
           audit.name(),
           audit.answerCount(),
           audit.failureCount(),
           audit.medianSeconds(),
           audit.maxSeconds(),
+          formatNumber("%.3f", audit.firstSeconds()),
           formatNumber("%.3f", audit.idleSeconds()),
           audit.wideAreaBytes() == null
               ? "-"

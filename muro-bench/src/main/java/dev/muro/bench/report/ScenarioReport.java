@@ -1,20 +1,42 @@
 package dev.muro.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.driver.PayrollRunner;
 import dev.muro.bench.outage.OutageReport;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What only some scenarios measure. Each component is null in the others.
+ * What only some scenarios measure. Each component is null or empty in the others.
  *
  * @param remoteCommitSteps over all updates of {@code rates}, the sites besides the leader's that
  *     held a copy or a read lease at the time
+ * @param surge the hot site in {@code capacity} and {@code overload}; otherwise empty
  */
 public record ScenarioReport(
     @Nullable Shift shift,
     @Nullable Long remoteCommitSteps,
-    InterestRunner.@Nullable Result interestRun) {
+    @JsonUnwrapped Tasks tasks,
+    List<SurgeStatistics.Window> surge) {
+  /** The results of the work beside the tellers. */
+  public record Tasks(
+      InterestRunner.@Nullable Result interestRun,
+      List<PayrollRunner.Result> payrolls,
+      @Nullable Restart restart) {
+    public static final Tasks NONE = new Tasks(null, List.of(), null);
+
+    /** Returns whether all tasks have done their work. */
+    boolean hasSucceeded() {
+      return (interestRun == null || interestRun.failure() == null)
+          && payrolls.stream().allMatch(PayrollRunner.Result::committed)
+          && (restart == null || restart.failure() == null);
+    }
+  }
+
+  /** A rolling restart, in seconds of the measurement. {@code failure} is null after a success. */
+  public record Restart(double startSeconds, double endSeconds, @Nullable String failure) {}
+
   /**
    * The times from the shift to home latency, each null if it was not reached.
    *

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 
 /** Keeps completions in arrays, which the garbage collector need not trace. Not thread-safe. */
 public final class CompletionLog {
-  private static final int FIELD_COUNT = 7;
+  private static final int FIELD_COUNT = 8;
   private static final int CHUNK_LENGTH = 8_192 * FIELD_COUNT;
 
   private final List<long[]> fullChunks = new ArrayList<>();
@@ -34,7 +34,8 @@ public final class CompletionLog {
         .put(completion.latencyNanos())
         .put(completion.baselineNanos())
         .put(completion.sendLagNanos())
-        .put(completion.missed() ? 1 : 0);
+        .put(completion.missed() ? 1 : 0)
+        .put(completion.refusalNanos());
   }
 
   public List<long[]> listChunks() {
@@ -81,7 +82,8 @@ public final class CompletionLog {
                 fields.get(),
                 fields.get(),
                 fields.get(),
-                fields.get() == 1));
+                fields.get() == 1,
+                fields.get()));
       }
     }
   }

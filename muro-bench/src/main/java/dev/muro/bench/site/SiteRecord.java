@@ -34,7 +34,7 @@ public record SiteRecord(
     List<Update> updates,
     List<byte[]> readChunks,
     List<BankState.Content> states) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   private static final ObjectMapper MAPPER =
       SmileMapper.builder().disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT).build();

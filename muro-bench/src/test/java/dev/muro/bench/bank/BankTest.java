@@ -42,6 +42,25 @@ class BankTest {
   }
 
   @Test
+  void loadByMonthHasTheSameRowsAsByAccountAndAscendingMonths() {
+    List<String> byMonth = formatHistory(LoadOrder.MONTH);
+
+    assertThat(byMonth.stream().sorted().toList())
+        .isEqualTo(formatHistory(LoadOrder.ACCOUNT).stream().sorted().toList());
+    assertThat(byMonth.stream().map(line -> line.split("\t", -1)[4].substring(0, 7)).toList())
+        .isSorted();
+  }
+
+  private List<String> formatHistory(LoadOrder order) {
+    TableSources.TableSource table =
+        new TableSources(bank).listRegionalTables(1, 2, order).getLast();
+    StringBuilder lines = new StringBuilder();
+    IntStream.range(0, table.indexCount()).forEach(index -> table.formatter().accept(lines, index));
+    assertThat(lines.toString().lines().count()).isEqualTo(table.rowCount());
+    return lines.toString().lines().toList();
+  }
+
+  @Test
   void regionsPartitionTheAccounts() {
     assertThat(bank.getFirstAccountOfRegion(7)).isEqualTo(ACCOUNT_COUNT);
     for (int region = 1; region < 7; region++) {

@@ -2,10 +2,12 @@ package dev.muro.cli.cluster;
 
 import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.outage.FaultKind;
+import dev.muro.server.membership.MembershipProtocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Supplies the benchmark's outage to the local cluster in {@code directory}. */
 public record LocalOutageInjector(Path directory) implements FaultInjector {
@@ -31,6 +33,15 @@ public record LocalOutageInjector(Path directory) implements FaultInjector {
       case PARTITION -> cluster.partitionSites(List.of(target));
       case KILL -> cluster.killNodes(cluster.getDescription().resolveTarget(target));
     }
+  }
+
+  @Override
+  public void restartNodes(Consumer<String> progressListener)
+      throws IOException, InterruptedException {
+    ClusterDirectory clusterDirectory = ClusterDirectory.of(directory);
+    new RollingRestart(clusterDirectory, progressListener)
+        .restartNodes(
+            MembershipProtocol.fetchMembership(clusterDirectory.readDescription().openSession()));
   }
 
   @Override
