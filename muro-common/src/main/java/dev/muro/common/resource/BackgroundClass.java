@@ -16,6 +16,8 @@ public enum BackgroundClass {
   /** Lets a table's sample be read within the timeout of its collection. */
   STATISTICS(0.1),
   COLUMN_BLOCKS(0.02),
+  /** Seals closed slices, which makes their reads cheaper. */
+  SEGMENTS(0.05),
 
   /** Removes old versions and deleted data. */
   COMPACTION(0.05);

@@ -2,6 +2,7 @@ package dev.muro.storage.rocks;
 
 import dev.muro.common.Span;
 import dev.muro.storage.buffer.NetWrites;
+import dev.muro.storage.segment.SegmentManifest;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.Options;
@@ -30,13 +31,16 @@ final class RocksWriter implements AutoCloseable {
       Path transferDirectory,
       FailureReporter failures,
       AbsenceFilters absenceFilters,
-      LoadMode loadMode) {
+      LoadMode loadMode,
+      SegmentManifest segments) {
     this.database = database;
     this.failures = failures;
     this.absenceFilters = absenceFilters;
     this.loadMode = loadMode;
     backlog = new CompactionBacklog(database);
-    runIngester = new RunIngester(database, options, transferDirectory, this::writeToMemtable);
+    runIngester =
+        new RunIngester(
+            database, options, transferDirectory, this::writeToMemtable, segments::overlapsExtent);
   }
 
   /** Applies {@code writes} atomically. One call at a time. */

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
@@ -72,6 +73,7 @@ final class RunIngester {
   private final Options options;
   private final Path file;
   private final MemtableWriter memtable;
+  private final Predicate<Span> isSealed;
 
   /** Held from the check of a run's range to the deletion of its undo record, or by an import. */
   private final ReentrantLock ingestionLock = new ReentrantLock();
@@ -92,8 +94,18 @@ final class RunIngester {
   private ByteBuffer keyBuffer = ByteBuffer.allocateDirect(0);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(0);
 
-  /** Table files are built with {@code options} in {@code directory}. */
-  RunIngester(RocksDB database, Options options, Path directory, MemtableWriter memtable) {
+  /**
+   * Table files are built with {@code options} in {@code directory}.
+   *
+   * @param isSealed whether a segment overlaps a range, which an undo would then cut
+   */
+  RunIngester(
+      RocksDB database,
+      Options options,
+      Path directory,
+      MemtableWriter memtable,
+      Predicate<Span> isSealed) {
+    this.isSealed = isSealed;
     this.database = database;
     this.options = options;
     this.file = directory.resolve("run");
@@ -184,6 +196,7 @@ final class RunIngester {
     if (isSkipped
         || run.sizeBytes() < MIN_RUN_BYTES_PER_FILE * fileCount
         || !hasDiskSpace()
+        || isSealed.test(run.range())
         || !isEmpty(run.range())
         || !tryWriteFile(run)) {
       memtable.writeBatch(run.writes());

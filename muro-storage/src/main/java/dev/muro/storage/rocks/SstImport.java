@@ -7,6 +7,7 @@ import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.FileManifest;
+import dev.muro.storage.FileSync;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
@@ -112,7 +113,7 @@ final class SstImport implements RangeImport {
               TransferFiles.deleteRecursively(path);
             }
           }
-          TransferFiles.sync(transferDirectory);
+          FileSync.syncPath(transferDirectory);
         });
   }
 
@@ -214,7 +215,7 @@ final class SstImport implements RangeImport {
             publishPart(part);
           }
           // A part that came back after a crash could overlap the ones that are staged next.
-          TransferFiles.sync(directory);
+          FileSync.syncPath(directory);
         });
   }
 
@@ -262,7 +263,7 @@ final class SstImport implements RangeImport {
 
   private void publishPart(int part) throws IOException {
     Path file = directory.resolve(UNFINISHED_FILE_NAME);
-    TransferFiles.sync(file);
+    FileSync.syncPath(file);
     readFile(file, SstFileReader::verifyChecksum);
     Files.move(file, getFilePath(part), StandardCopyOption.ATOMIC_MOVE);
     getParts().add(part);
@@ -297,8 +298,8 @@ final class SstImport implements RangeImport {
           if (!hasAllFiles(directory, listStagedFileNames())) {
             throw new IOException("a staged file is missing");
           }
-          TransferFiles.sync(directory);
-          TransferFiles.sync(directory.resolve(".."));
+          FileSync.syncPath(directory);
+          FileSync.syncPath(directory.resolve(".."));
         });
     staged = true;
   }
@@ -319,9 +320,14 @@ final class SstImport implements RangeImport {
 
   @Override
   public void commit(List<Span> clearedRanges) {
-    writeIntent(clearedRanges);
-    store.runNative(
-        "import", () -> ingestFiles(store, directory, listStagedFileNames(), clearedRanges));
+    store.getOverlayWriter().beginImport(clearedRanges);
+    try {
+      writeIntent(clearedRanges);
+      store.runNative(
+          "import", () -> ingestFiles(store, directory, listStagedFileNames(), clearedRanges));
+    } finally {
+      store.getOverlayWriter().endImport(clearedRanges);
+    }
     intentWritten = false;
     discard();
   }
@@ -333,7 +339,7 @@ final class SstImport implements RangeImport {
     for (Span range : clearedRanges) {
       // A needless range tombstone would force the ingested files into level 0.
       try (StoreIterator iterator = store.openIterator(range, Direction.FORWARD)) {
-        if (iterator.next()) {
+        if (iterator.next() || store.getSegments().getManifest().overlapsExtent(range)) {
           batch.deleteRange(range);
         }
       }

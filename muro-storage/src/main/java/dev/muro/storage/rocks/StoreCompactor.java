@@ -58,6 +58,7 @@ final class StoreCompactor {
   private final RocksDB database;
   private final Path directory;
   private final LoadMode loadMode;
+  private final RocksSegments segments;
   private final BlockingQueue<Span> deletedRanges = new LinkedBlockingQueue<>(1 << 16);
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
@@ -66,7 +67,13 @@ final class StoreCompactor {
           2, Thread.ofPlatform().name("store-compactor").daemon().factory());
   private long fullCompactionNanos = System.nanoTime();
 
-  StoreCompactor(RocksStore store, RocksDB database, Path directory, LoadMode loadMode) {
+  StoreCompactor(
+      RocksStore store,
+      RocksDB database,
+      Path directory,
+      LoadMode loadMode,
+      RocksSegments segments) {
+    this.segments = segments;
     this.loadMode = loadMode;
     this.store = store;
     this.database = database;
@@ -119,26 +126,25 @@ final class StoreCompactor {
 
   private void runDueCompactions(long nowNanos) throws RocksDBException, IOException {
     // After a flush that finds the disk full, RocksDB would refuse all writes.
-    if (!deletedRanges.isEmpty() && measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
+    if (measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
       List<Span> ranges = new ArrayList<>();
       deletedRanges.drainTo(ranges);
-      for (Span range : SpanSets.normalize(ranges)) {
-        if (store.estimateSizeBytes(range)
-            >= (range.overlaps(USER_KEYS) ? MIN_RANGE_BYTES : MIN_RECORD_RANGE_BYTES)) {
-          compactRange(range);
-        }
+      if (!ranges.isEmpty()) {
+        store.drainBuffer();
       }
+      segments.getManifest().deleteObsoleteFiles(store::flush);
+      compactRanges(SpanSets.normalize(ranges).stream().filter(this::isWorthCompacting).toList());
     }
     long elapsedSeconds = TimeUnit.NANOSECONDS.toSeconds(nowNanos - fullCompactionNanos);
     if (elapsedSeconds < MIN_FULL_INTERVAL_SECONDS) {
       return;
     }
-    long storeBytes = store.estimateSizeBytes(ALL_KEYS);
+    long storeBytes = segments.estimateDatabaseBytes(ALL_KEYS);
     if (elapsedSeconds >= storeBytes / FULL_BYTES_PER_SECOND
         && elapsedSeconds >= database.getLiveFilesMetaData().size() / FULL_FILES_PER_SECOND
         && measureSpaceAfter(Math.min(storeBytes, MAX_OUTPUT_BYTES)) == DiskSpace.AVAILABLE) {
       fullCompactionNanos = nowNanos;
-      compactRange(ALL_KEYS);
+      compactRanges(List.of(ALL_KEYS));
     }
   }
 
@@ -148,10 +154,20 @@ final class StoreCompactor {
         fileSystem.getUsableSpace() - outputBytes, fileSystem.getTotalSpace());
   }
 
-  private void compactRange(Span range) throws RocksDBException {
-    store.flush();
-    database.compactRange(
-        database.getDefaultColumnFamily(), range.start().unwrap(), range.end().unwrap(), options);
+  private boolean isWorthCompacting(Span range) {
+    return segments.estimateDatabaseBytes(range)
+        >= (range.overlaps(USER_KEYS) ? MIN_RANGE_BYTES : MIN_RECORD_RANGE_BYTES);
+  }
+
+  /** Flushes once, since each new file of level 0 makes a compaction rewrite the next level. */
+  private void compactRanges(List<Span> ranges) throws RocksDBException {
+    if (!ranges.isEmpty()) {
+      store.flush();
+    }
+    for (Span range : ranges) {
+      database.compactRange(
+          database.getDefaultColumnFamily(), range.start().unwrap(), range.end().unwrap(), options);
+    }
   }
 
   /** Cancels the running compaction and waits for its end. Idempotent. */

@@ -2,6 +2,7 @@ package dev.muro.storage.rocks;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.FileChecks;
+import dev.muro.storage.FileSync;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +21,12 @@ final class StoreFormat {
 
   /** Oldest first. Each format only adds to the previous one, so an upgrade rewrites no data. */
   private static final List<String> READABLE_NAMES =
-      List.of(PREFIX + 1, PREFIX + 2, PREFIX + 3, PREFIX + 4);
+      List.of(PREFIX + 1, PREFIX + 2, PREFIX + 3, PREFIX + 4, PREFIX + 5);
+
+  /** The format without segments, which the previous release reads. */
+  private static final String BASE_NAME = PREFIX + 4;
+
+  private static final String TABLES_DIRECTORY_NAME = "tables";
 
   private StoreFormat() {}
 
@@ -38,7 +44,7 @@ final class StoreFormat {
           "unknown format version " + names + ", expected one of " + READABLE_NAMES);
     }
     if (!FileChecks.exists(tables)) {
-      markCurrent(directory);
+      markDirectory(directory, BASE_NAME);
     } else if (names.isEmpty()) {
       throw new IOException(
           "the store has no format file, like those of release 0.1.0; only data of release 0.2.0 or later can be opened");
@@ -63,16 +69,40 @@ final class StoreFormat {
     }
   }
 
-  /** Marks {@code directory} with the current format, which older releases refuse. */
+  static Path resolveTables(Path directory) {
+    return directory.resolve(TABLES_DIRECTORY_NAME);
+  }
+
+  /**
+   * Raises both files of the store in {@code directory} to the current format, or the higher one.
+   */
   static void markCurrent(Path directory) throws IOException {
+    String lastName = READABLE_NAMES.getLast();
+    boolean hasSegments =
+        listNames(directory).contains(lastName)
+            || listNames(resolveTables(directory)).contains(lastName);
+    markStore(directory, hasSegments ? lastName : BASE_NAME);
+  }
+
+  /** Precedes the first segment of the store in {@code directory}. */
+  static void markSegments(Path directory) throws IOException {
+    markStore(directory, READABLE_NAMES.getLast());
+  }
+
+  private static void markStore(Path directory, String name) throws IOException {
+    markDirectory(directory, name);
+    markDirectory(resolveTables(directory), name);
+  }
+
+  private static void markDirectory(Path directory, String name) throws IOException {
     List<String> names = listNames(directory);
-    Path marker = directory.resolve(READABLE_NAMES.getLast());
+    Path marker = directory.resolve(name);
     if (names.isEmpty()) {
       Files.createFile(marker);
     } else {
       Files.move(directory.resolve(names.getFirst()), marker, StandardCopyOption.ATOMIC_MOVE);
     }
-    TransferFiles.sync(directory);
+    FileSync.syncPath(directory);
   }
 
   private static List<String> listNames(Path directory) throws IOException {

@@ -2,9 +2,14 @@ package dev.muro.storage.rocks;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.storage.StoreException;
+import dev.muro.storage.segment.SegmentFile;
+import dev.muro.storage.segment.SegmentManifest;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -18,19 +23,27 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies table files with direct I/O, which bypasses all caches. Thread-safe. All methods block.
+ * Verifies table files and segments as they are on the device, not in any cache. Thread-safe. All
+ * methods block.
  */
 public final class TableFileVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(TableFileVerifier.class);
   private static final long CACHE_BYTES = 1 << 20;
 
-  /** A live table file. A newer file has a higher {@code number}. */
+  /** Added to the identifier of a segment. It exceeds the numbers of RocksDB's files. */
+  private static final long SEGMENT_NUMBER_BASE = 1L << 48;
+
+  /**
+   * A live table file or segment. A newer file has a higher {@code number} than others of its kind.
+   */
   public record TableFile(long number, String path, long sizeBytes) {}
 
   private final RocksStore store;
   private final RocksDB database;
+  private final SegmentManifest segments;
 
-  TableFileVerifier(RocksStore store, RocksDB database) {
+  TableFileVerifier(RocksStore store, RocksDB database, SegmentManifest segments) {
+    this.segments = segments;
     this.store = store;
     this.database = database;
   }
@@ -40,13 +53,23 @@ public final class TableFileVerifier {
     List<LiveFileMetaData> files = new ArrayList<>();
     store.runNative(
         "listing of the table files", () -> files.addAll(database.getLiveFilesMetaData()));
-    return files.stream()
-        .map(
-            file ->
-                new TableFile(
-                    Long.parseLong(file.fileName().replaceAll("\\D", "")),
-                    file.path() + file.fileName(),
-                    file.size()))
+    Stream<TableFile> segmentFiles =
+        segments.mapFiles().entrySet().stream()
+            .map(
+                entry ->
+                    new TableFile(
+                        SEGMENT_NUMBER_BASE + entry.getKey(),
+                        entry.getValue().getPath().toString(),
+                        entry.getValue().getSizeBytes()));
+    Stream<TableFile> tableFiles =
+        files.stream()
+            .map(
+                file ->
+                    new TableFile(
+                        Long.parseLong(file.fileName().replaceAll("\\D", "")),
+                        file.path() + file.fileName(),
+                        file.size()));
+    return Stream.concat(segmentFiles, tableFiles)
         .sorted(Comparator.comparingLong(TableFile::number).reversed())
         .toList();
   }
@@ -56,7 +79,7 @@ public final class TableFileVerifier {
     try {
       verifyChecksums(file);
       return false;
-    } catch (RocksDBException e) {
+    } catch (RocksDBException | IOException e) {
       if (!listFiles().contains(file)) {
         return false;
       }
@@ -78,10 +101,18 @@ public final class TableFileVerifier {
     store.runNative("verification of " + file.path(), () -> verifyChecksums(file));
   }
 
+  private static void verifyChecksums(TableFile file) throws RocksDBException, IOException {
+    if (file.number() < SEGMENT_NUMBER_BASE) {
+      verifyTableFile(file);
+    } else {
+      SegmentFile.verifyOnDevice(Path.of(file.path()));
+    }
+  }
+
   /**
    * RocksDB reads the partitions of a filter only when it opens a file with a policy and a cache.
    */
-  private static void verifyChecksums(TableFile file) throws RocksDBException {
+  private static void verifyTableFile(TableFile file) throws RocksDBException {
     try (Cache cache = new LRUCache(CACHE_BYTES);
         BloomFilter filter = new BloomFilter();
         Options options =

@@ -4,10 +4,8 @@ import dev.muro.common.FileChecks;
 import dev.muro.storage.FileManifest;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -16,13 +14,6 @@ import java.util.zip.CheckedInputStream;
 /** File operations on the temporary files of exports and imports. */
 final class TransferFiles {
   private TransferFiles() {}
-
-  /** Makes a file's content or a directory's entries durable. */
-  static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
-  }
 
   static FileManifest.Digest computeDigest(Path path) throws IOException {
     try (CheckedInputStream input =

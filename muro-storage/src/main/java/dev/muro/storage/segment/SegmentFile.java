@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -131,11 +132,17 @@ public final class SegmentFile implements AutoCloseable {
     return new SegmentIterator(this, range, direction, mayBlock);
   }
 
-  /** Reads the whole file, and checks that it has the entries that were written. Blocking. */
-  public void verifyContent() {
+  /**
+   * Reads the whole file, and checks that it has the entries that were written. Returns false once
+   * {@code mayContinue} does. Blocking.
+   */
+  boolean tryVerifyContent(BooleanSupplier mayContinue) {
     CRC32C checksum = new CRC32C();
     try (StoreIterator entries = openIterator(getKeyRange(), Direction.FORWARD, true)) {
-      while (entries.next()) {
+      for (int count = 0; entries.next(); count++) {
+        if (count % SegmentWriter.ENTRIES_PER_STEP == 0 && !mayContinue.getAsBoolean()) {
+          return false;
+        }
         SegmentWriter.updateContentChecksum(checksum, entries.getKey(), entries.getValue());
       }
     }
@@ -144,6 +151,7 @@ public final class SegmentFile implements AutoCloseable {
           new CorruptDataException("the entries of file " + path + " have a wrong checksum"));
     }
     verifyFilter();
+    return true;
   }
 
   /** Verifies the checksum of each page, without decoding the entries. Blocking. */
@@ -163,12 +171,17 @@ public final class SegmentFile implements AutoCloseable {
     }
   }
 
-  /** Drops the file from the page cache. */
-  public void evictPages() {
-    try {
-      file.evictPages();
-    } catch (IOException e) {
-      throw reportFailure(e);
+  /**
+   * Like {@link #verifyPages} for the file {@code path}, which it first drops from the page cache.
+   */
+  public static void verifyOnDevice(Path path) throws IOException {
+    PositionalFile cached = new PositionalFile(path);
+    cached.evictPages();
+    cached.close();
+    try (SegmentFile segment = new SegmentFile(path, StoreException::new)) {
+      segment.verifyPages();
+    } catch (StoreException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
     }
   }
 

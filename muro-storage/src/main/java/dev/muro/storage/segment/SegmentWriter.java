@@ -5,15 +5,20 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Invariants;
+import dev.muro.storage.StoreIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link SegmentFile}. The caller deletes an unfinished one. Not thread-safe. */
 public final class SegmentWriter implements AutoCloseable {
+  /** Long work asks after this many entries whether it may continue. */
+  static final int ENTRIES_PER_STEP = 64;
+
   private final PageWriter pages;
   private final Documents.Writer documents;
   private final BlockBuilder block;
@@ -29,6 +34,31 @@ public final class SegmentWriter implements AutoCloseable {
     pages = new PageWriter(path);
     documents = new Documents.Writer(pages);
     block = new BlockBuilder(documents);
+  }
+
+  /**
+   * Writes the current entry of {@code entries} and the next ones to a new file, up to {@code
+   * limits}. Returns the first key that it omits, or {@code end} after the last entry, or null once
+   * {@code mayContinue} returns false.
+   */
+  public static @Nullable Bytes writeEntries(
+      Path path,
+      StoreIterator entries,
+      Bytes end,
+      SegmentLimits limits,
+      BooleanSupplier mayContinue)
+      throws IOException {
+    try (SegmentWriter writer = new SegmentWriter(path)) {
+      boolean hasEntry = true;
+      for (; hasEntry && !limits.isReachedBy(writer); hasEntry = entries.next()) {
+        if (writer.getRowCount() % ENTRIES_PER_STEP == 0 && !mayContinue.getAsBoolean()) {
+          return null;
+        }
+        writer.addEntry(entries.getKey(), entries.getValue());
+      }
+      writer.finishFile();
+      return hasEntry ? entries.getKey() : end;
+    }
   }
 
   static void updateContentChecksum(CRC32C checksum, Bytes key, Bytes value) {

@@ -24,7 +24,6 @@ import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Mvcc;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +36,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 final class LoadRecoveryTest {
   private static final int ROW_BYTES = 4200;
@@ -71,7 +69,7 @@ final class LoadRecoveryTest {
       applyCommand(store, 3, log.get(2));
       store.drainBuffer();
       store.getDatabase().disableFileDeletions();
-      copyDirectory(directory.resolve("0"), directory.resolve("1"));
+      StoreImages.copyDirectory(directory.resolve("0"), directory.resolve("1"));
     }
     try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
       for (int index = readAppliedIndex(store); index < log.size(); index++) {
@@ -89,7 +87,7 @@ final class LoadRecoveryTest {
       // A long run of 400 rows in one key space, and a short run of 10 in the next.
       applyCommand(store, 1, new Command(Kind.LOAD, listRows(1600, 410)));
       store.drainBuffer();
-      copyDirectory(directory.resolve("0"), directory.resolve("1"));
+      StoreImages.copyDirectory(directory.resolve("0"), directory.resolve("1"));
     }
     List<Span> ranges = Mvcc.getStoreRanges(Span.ALL);
     try (RocksStore source = RocksStore.open(directory.resolve("1"));
@@ -400,45 +398,7 @@ final class LoadRecoveryTest {
     return store.getDatabase().getColumnFamilyMetaData().levels().getLast().files().size();
   }
 
-  /** After {@code pauseBackgroundWork}, RocksDB can wait forever for the flush of its close. */
   private void copyCrashImage(RocksStore store, String source, String target) throws Exception {
-    RocksDB database = store.getDatabase();
-    database.disableFileDeletions();
-    while (hasBackgroundWork(database)) {
-      Thread.sleep(1);
-    }
-    copyDirectory(directory.resolve(source), directory.resolve(target));
-  }
-
-  private static boolean hasBackgroundWork(RocksDB database) throws RocksDBException {
-    for (String property :
-        List.of(
-            "mem-table-flush-pending",
-            "num-running-flushes",
-            "compaction-pending",
-            "num-running-compactions")) {
-      if (database.getLongProperty("rocksdb." + property) > 0) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    Files.createDirectory(target);
-    try (Stream<Path> children = Files.list(source)) {
-      for (Path child : children.toList()) {
-        Path copy = target.resolve(child.getFileName());
-        try {
-          if (Files.isDirectory(child)) {
-            copyDirectory(child, copy);
-          } else {
-            Files.copy(child, copy);
-          }
-        } catch (NoSuchFileException _) {
-          // A purge that was already scheduled has deleted this obsolete file.
-        }
-      }
-    }
+    StoreImages.copyCrashImage(store, directory.resolve(source), directory.resolve(target));
   }
 }

@@ -2,6 +2,7 @@ package dev.muro.storage.segment;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.mvcc.VersionCodec;
 import dev.muro.types.KeyCodec;
@@ -9,8 +10,11 @@ import dev.muro.types.RowCodec;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +63,17 @@ public final class RandomEntries {
             .writeByte(isIrregular() ? random.nextInt(3) : VersionCodec.VALUE_KIND)
             .writeLong(1_700_000_000_000_000L + random.nextInt(5));
     return damageSometimes(version.writeRaw(RowCodec.encode(row)).toBytes(), 1);
+  }
+
+  /** Returns the remaining entries of {@code iterator}, and closes it. */
+  public static List<Map.Entry<Bytes, Bytes>> readAll(StoreIterator iterator) {
+    List<Map.Entry<Bytes, Bytes>> entries = new ArrayList<>();
+    try (iterator) {
+      while (iterator.next()) {
+        entries.add(Map.entry(iterator.getKey(), iterator.getValue()));
+      }
+    }
+    return entries;
   }
 
   private boolean isIrregular() {

@@ -9,7 +9,6 @@ import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreException;
-import dev.muro.storage.StoreIterator;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.io.IOException;
@@ -55,7 +54,7 @@ class SegmentFileTest {
     probes.addAll(createEntries(generator, 300).keySet());
     probes.addAll(List.of(Bytes.EMPTY, Bytes.of(0xFF)));
     try (SegmentFile file = new SegmentFile(writeFile(expected), FAILURES)) {
-      file.verifyContent();
+      assertThat(file.tryVerifyContent(() -> true)).isTrue();
       file.verifyPages();
       assertThat(file.getRowCount()).isEqualTo(expected.size());
       assertThat(file.estimateSizeBytes(file.getKeyRange())).isEqualTo(file.getSizeBytes());
@@ -96,7 +95,7 @@ class SegmentFileTest {
           path,
           file -> {
             expected.forEach((key, value) -> assertThat(file.get(key, true)).isEqualTo(value));
-            file.verifyContent();
+            assertThat(file.tryVerifyContent(() -> true)).isTrue();
           });
     }
     Files.delete(path);
@@ -189,12 +188,6 @@ class SegmentFileTest {
 
   private static List<Map.Entry<Bytes, Bytes>> readEntries(
       SegmentFile file, Span range, Direction direction) {
-    List<Map.Entry<Bytes, Bytes>> entries = new ArrayList<>();
-    try (StoreIterator iterator = file.openIterator(range, direction, true)) {
-      while (iterator.next()) {
-        entries.add(Map.entry(iterator.getKey(), iterator.getValue()));
-      }
-    }
-    return entries;
+    return RandomEntries.readAll(file.openIterator(range, direction, true));
   }
 }

@@ -1,0 +1,91 @@
+package dev.muro.storage.segment;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A segment of a store, and which of its blocks are <em>overlaid</em>: RocksDB may have an entry in
+ * their key range. A read of the other blocks skips RocksDB. Thread-safe.
+ */
+final class LiveSegment {
+  private final long id;
+  private final SegmentFile file;
+
+  /** Only ever set, and before RocksDB gets the entry. So they also hold for older snapshots. */
+  private final AtomicLongArray overlaidBlocks;
+
+  private final AtomicLong overlayWriteCount = new AtomicLong();
+
+  /** The number of {@link SegmentSet}s in use that have this segment. */
+  private final AtomicInteger referenceCount = new AtomicInteger();
+
+  LiveSegment(long id, SegmentFile file) {
+    this.id = id;
+    this.file = file;
+    overlaidBlocks = new AtomicLongArray(Math.ceilDiv(file.getIndex().getBlockCount(), Long.SIZE));
+  }
+
+  long getId() {
+    return id;
+  }
+
+  SegmentFile getFile() {
+    return file;
+  }
+
+  /** Records that RocksDB has or will have an entry of {@code key}. */
+  void markOverlaid(Bytes key) {
+    int blockIndex = file.getIndex().findBlock(key);
+    overlaidBlocks.accumulateAndGet(blockIndex / Long.SIZE, 1L << blockIndex, (a, b) -> a | b);
+    overlayWriteCount.incrementAndGet();
+  }
+
+  void markAllOverlaid() {
+    for (int index = 0; index < overlaidBlocks.length(); index++) {
+      overlaidBlocks.set(index, -1);
+    }
+    overlayWriteCount.incrementAndGet();
+  }
+
+  long getOverlayWriteCount() {
+    return overlayWriteCount.get();
+  }
+
+  boolean isOverlaid(int blockIndex) {
+    return (overlaidBlocks.get(blockIndex / Long.SIZE) & 1L << blockIndex) != 0;
+  }
+
+  boolean isOverlaid(Bytes key) {
+    return overlayWriteCount.get() > 0 && isOverlaid(file.getIndex().findBlock(key));
+  }
+
+  boolean isOverlaid(Span range) {
+    if (overlayWriteCount.get() == 0) {
+      return false;
+    }
+    int lastBlock = file.getIndex().findLastBlock(range.end());
+    for (int index = file.getIndex().findBlock(range.start()); index <= lastBlock; index++) {
+      if (isOverlaid(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void acquire() {
+    referenceCount.incrementAndGet();
+  }
+
+  void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      file.close();
+    }
+  }
+
+  boolean isInUse() {
+    return referenceCount.get() > 0;
+  }
+}

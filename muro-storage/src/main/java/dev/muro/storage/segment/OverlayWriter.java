@@ -1,0 +1,311 @@
+package dev.muro.storage.segment;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.buffer.NetWrites;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes batches to RocksDB so that they override the segments: a deletion in an extent becomes a
+ * {@link #DELETION_MARKER}, and a range deletion cuts the extents. It also installs new segments,
+ * between two batches. Thread-safe.
+ */
+public final class OverlayWriter {
+  /** The value that hides a segment's entry. It is shorter than any version. */
+  static final Bytes DELETION_MARKER = Bytes.of(0xFF, 'd', 'e', 'l', 'e', 't', 'e', 'd');
+
+  /** A seal is abandoned once more than this has been written to its range. */
+  private static final int MAX_CONCURRENT_WRITE_BYTES = 1 << 20;
+
+  private static final int PREFIX_LENGTH = StoreKeys.PARTITION_PREFIX_LENGTH;
+
+  /** The writes to a range since a segment of it began to be built. Guarded by the lock. */
+  static final class Seal {
+    private final Span range;
+    private final StoreView view;
+    private final NavigableMap<Bytes, Bytes> laterWrites = new TreeMap<>();
+    private long laterWriteBytes;
+    private volatile boolean isAbandoned;
+
+    private Seal(Span range, StoreView view) {
+      this.range = range;
+      this.view = view;
+    }
+
+    /** Returns the store as it was when the seal began. */
+    StoreView getView() {
+      return view;
+    }
+
+    boolean isAbandoned() {
+      return isAbandoned;
+    }
+
+    /**
+     * Readers get a segment just before RocksDB gets the batch that installs it. Meanwhile, nothing
+     * would hide an entry that was deleted without a marker, so that abandons the seal.
+     */
+    private void recordWrite(Bytes key, @Nullable Bytes value) {
+      laterWriteBytes += key.length() + (value == null ? 0 : value.length());
+      if (value == null || laterWriteBytes > MAX_CONCURRENT_WRITE_BYTES) {
+        isAbandoned = true;
+      } else {
+        laterWrites.put(key, value);
+      }
+    }
+  }
+
+  private final SegmentManifest manifest;
+  private final Consumer<NetWrites> database;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** The following fields are guarded by {@link #lock}. */
+  private final List<Span> importedRanges = new ArrayList<>();
+
+  /** The bytes written to each key space, by its key prefix; null until they are first taken. */
+  private @Nullable Map<Bytes, Long> writtenBytes;
+
+  private @Nullable Seal activeSeal;
+
+  /** After a failed write, RocksDB may list other extents than the manifest has. */
+  private @Nullable RuntimeException failure;
+
+  /** {@code database} applies a batch to RocksDB atomically. */
+  public OverlayWriter(SegmentManifest manifest, Consumer<NetWrites> database) {
+    this.manifest = manifest;
+    this.database = writes -> writeUnlessFailed(writes, database);
+  }
+
+  private void writeUnlessFailed(NetWrites writes, Consumer<NetWrites> writer) {
+    if (failure != null) {
+      throw new StoreException("an earlier write has failed: " + failure.getMessage(), failure);
+    }
+    try {
+      writer.accept(writes);
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  /** Applies {@code writes} atomically. */
+  public void writeBatch(NetWrites writes) {
+    lock.lock();
+    try {
+      List<Span> deletedRanges = SpanSets.normalize(writes.getDeletedRanges());
+      deletedRanges.forEach(this::abandonSeal);
+      if (deletedRanges.stream().anyMatch(manifest::overlapsExtent)) {
+        List<Extent> remaining = manifest.getSet().subtractRanges(deletedRanges);
+        SegmentSet next = new SegmentSet(remaining, false);
+        inspectWrites(writes, next);
+        manifest.replaceExtents(remaining, replaceDeletions(writes, next), database);
+        next.release();
+      } else {
+        SegmentSet set = manifest.getSet();
+        database.accept(inspectWrites(writes, set) ? replaceDeletions(writes, set) : writes);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Marks the overlaid blocks of {@code set}, and returns whether a deletion needs a marker. */
+  private boolean inspectWrites(NetWrites writes, SegmentSet set) {
+    if (set.getExtents().isEmpty() && activeSeal == null && writtenBytes == null) {
+      return false;
+    }
+    Inspector inspector = new Inspector(set);
+    writes.visitWrites(inspector);
+    inspector.finishKeySpace();
+    return inspector.needsMarker;
+  }
+
+  /** Takes a comparison per write in the key spaces that have no extent. */
+  private final class Inspector implements NetWrites.Visitor {
+    private final SegmentSet set;
+    private byte[] prefix = {};
+    private long keySpaceBytes;
+    private boolean isWatched;
+    private boolean needsMarker;
+
+    Inspector(SegmentSet set) {
+      this.set = set;
+    }
+
+    @Override
+    public void visitWrite(
+        byte[] data, int keyOffset, int valueOffset, int endOffset, boolean isDeletion) {
+      if (keyOffset == valueOffset || data[keyOffset] != StoreKeys.NEWEST_VERSION_SECTION) {
+        return;
+      }
+      int prefixEnd = Math.min(valueOffset, keyOffset + PREFIX_LENGTH);
+      if (!Arrays.equals(data, keyOffset, prefixEnd, prefix, 0, prefix.length)) {
+        finishKeySpace();
+        prefix = Arrays.copyOfRange(data, keyOffset, prefixEnd);
+        Span keySpace = Span.ofPrefix(Bytes.wrap(prefix));
+        isWatched =
+            !set.listExtents(keySpace).isEmpty()
+                || (activeSeal != null && activeSeal.range.overlaps(keySpace));
+      }
+      keySpaceBytes += endOffset - keyOffset;
+      if (!isWatched) {
+        return;
+      }
+      Bytes key = Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset));
+      Extent extent = set.findExtent(key);
+      if (extent != null) {
+        extent.segment().markOverlaid(key);
+        needsMarker |= isDeletion;
+      }
+      if (activeSeal != null && !activeSeal.isAbandoned && activeSeal.range.contains(key)) {
+        activeSeal.recordWrite(
+            key, decodeValue(data, valueOffset, endOffset, isDeletion, extent != null));
+      }
+    }
+
+    void finishKeySpace() {
+      if (writtenBytes != null && keySpaceBytes > 0) {
+        writtenBytes.merge(Bytes.wrap(prefix), keySpaceBytes, Long::sum);
+      }
+      keySpaceBytes = 0;
+    }
+  }
+
+  private static @Nullable Bytes decodeValue(
+      byte[] data, int valueOffset, int endOffset, boolean isDeletion, boolean isInExtent) {
+    if (isDeletion) {
+      return isInExtent ? DELETION_MARKER : null;
+    }
+    return Bytes.wrap(Arrays.copyOfRange(data, valueOffset, endOffset));
+  }
+
+  private static SortedWrites replaceDeletions(NetWrites writes, SegmentSet set) {
+    SortedWrites replaced = new SortedWrites(writes.getDeletedRanges());
+    writes.visitWrites(
+        (data, keyOffset, valueOffset, endOffset, isDeletion) -> {
+          Bytes key = Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset));
+          replaced.addWrite(
+              key,
+              decodeValue(data, valueOffset, endOffset, isDeletion, set.findExtent(key) != null));
+        });
+    return replaced;
+  }
+
+  private void abandonSeal(Span range) {
+    if (activeSeal != null && activeSeal.range.overlaps(range)) {
+      activeSeal.isAbandoned = true;
+    }
+  }
+
+  /** Returns the bytes written to each key space since the last call, by its key prefix. */
+  Map<Bytes, Long> takeWrittenBytes() {
+    lock.lock();
+    try {
+      Map<Bytes, Long> taken = writtenBytes == null ? Map.of() : writtenBytes;
+      writtenBytes = new HashMap<>();
+      return taken;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Keeps new extents out of {@code ranges} until {@link #endImport}, since it bypasses this. */
+  public void beginImport(List<Span> ranges) {
+    lock.lock();
+    try {
+      importedRanges.addAll(ranges);
+      ranges.forEach(this::abandonSeal);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  public void endImport(List<Span> ranges) {
+    lock.lock();
+    try {
+      ranges.forEach(importedRanges::remove);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Starts to record the writes to {@code range}, until {@link #endSeal}. Returns null during an
+   * import into it, or another seal.
+   *
+   * @param viewOpener opens a view of RocksDB and the segments
+   */
+  @Nullable Seal tryBeginSeal(Span range, Supplier<StoreView> viewOpener) {
+    lock.lock();
+    try {
+      if (activeSeal != null
+          || failure != null
+          || importedRanges.stream().anyMatch(range::overlaps)) {
+        return null;
+      }
+      activeSeal = new Seal(range, viewOpener.get());
+      return activeSeal;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Replaces the entries of {@code range}, a part of the seal's, with {@code segment} and the later
+   * writes, in one batch. Returns false if the seal was abandoned.
+   *
+   * @param segment the entries of {@code range} in the seal's view, or null if there are none
+   */
+  boolean tryCommitSeal(Seal seal, Span range, @Nullable LiveSegment segment) {
+    lock.lock();
+    try {
+      if (seal.isAbandoned || failure != null) {
+        return false;
+      }
+      SortedWrites batch = new SortedWrites(List.of(range));
+      seal.laterWrites
+          .subMap(range.start(), range.end())
+          .forEach(
+              (key, value) -> {
+                if (segment != null) {
+                  segment.markOverlaid(key);
+                }
+                if (segment != null || !value.equals(DELETION_MARKER)) {
+                  batch.addWrite(key, value);
+                }
+              });
+      List<Extent> extents = manifest.getSet().subtractRanges(List.of(range));
+      if (segment != null) {
+        extents.add(new Extent(range, segment));
+      }
+      manifest.replaceExtents(extents, batch, database);
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  void endSeal(Seal seal) {
+    lock.lock();
+    try {
+      activeSeal = null;
+    } finally {
+      lock.unlock();
+    }
+    seal.view.close();
+  }
+}
