@@ -133,6 +133,12 @@ public final class BytesWriter {
     return buffer;
   }
 
+  /** Keeps only the first {@code length} bytes. */
+  public void truncate(int length) {
+    var _ = getBuffer();
+    size = Objects.checkIndex(length, size + 1);
+  }
+
   public void clear() {
     size = 0;
     references = null;

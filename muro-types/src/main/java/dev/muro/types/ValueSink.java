@@ -12,6 +12,14 @@ public interface ValueSink {
 
   void appendTimestamp(long epochMicros, boolean hasTimeZone);
 
+  /**
+   * Appends {@code count} values like the last, which was an integer, numeric, date or timestamp,
+   * given as they would be passed for it. Returns false, and appends none, if it cannot.
+   */
+  default boolean tryAppendLongs(long[] values, int count) {
+    return false;
+  }
+
   /** Receives text as a slice of {@code utf8}, which it must not keep. */
   void appendText(byte[] utf8, int offset, int length);
 

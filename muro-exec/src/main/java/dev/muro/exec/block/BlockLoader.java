@@ -67,8 +67,8 @@ final class BlockLoader implements AutoCloseable {
         || block.base.rowCount() > 2 * store.limits.blockRowCount();
   }
 
-  /** Reads the first rows of {@code span} from the store. */
-  ColumnBlock buildBlock(Span span, int[] columns, SourceView view) {
+  /** Reads the first rows of {@code span} from the store, and caches them if {@code mayCache}. */
+  ColumnBlock buildBlock(Span span, int[] columns, SourceView view, boolean mayCache) {
     ColumnBatch rows = reader.startBase(ColumnBlock.computeWidth(columns));
     startReading(0);
     Bytes end = span.end();
@@ -95,7 +95,7 @@ final class BlockLoader implements AutoCloseable {
     store.builtRowCount.addAndGet(rows.getRowCount());
     // Below a bulk write, the next scan would rebuild the block at any timestamp.
     BlockFile file =
-        !isTooManyToPatch(newerKeys.size()) && store.index.makeRoom()
+        mayCache && !isTooManyToPatch(newerKeys.size()) && store.index.makeRoom()
             ? store.writeFile(rows, codec, writer)
             : null;
     ColumnBlock block =

@@ -16,11 +16,13 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of one key space that pass a filter, in key order and exact at one timestamp, from
- * the node's column blocks. It builds the blocks that are missing. Not thread-safe.
+ * the node's column segments and column blocks. It builds the blocks that are missing. Not
+ * thread-safe.
  */
 public final class BlockScan implements AutoCloseable {
   /**
@@ -45,6 +47,7 @@ public final class BlockScan implements AutoCloseable {
   private final int[] filterColumns;
   private final BitSet readColumns;
   private final BlockLoader loader;
+  private final SealedRows sealedRows;
   private final ColumnBatch tableRows;
   private final ColumnBatch output;
   private @Nullable SourceView view;
@@ -66,6 +69,7 @@ public final class BlockScan implements AutoCloseable {
     request.outputColumns().forEach(readColumns::set);
     readColumns.clear(request.columnCount());
     loader = new BlockLoader(source.store());
+    sealedRows = new SealedRows(request.columnCount(), readColumns);
     tableRows = new ColumnBatch(request.columnCount() + 1);
     output = new ColumnBatch(request.outputColumns().size());
   }
@@ -97,11 +101,24 @@ public final class BlockScan implements AutoCloseable {
   }
 
   public long estimateHeapBytes() {
-    return loader.getReader().estimateHeapBytes() + output.estimateHeapBytes();
+    return loader.getReader().estimateHeapBytes()
+        + sealedRows.estimateHeapBytes()
+        + output.estimateHeapBytes();
   }
 
   /** Reads the next block of the range. Its rows, possibly none, are valid until the next call. */
   public ColumnBatch readBlock() {
+    if ((block == null || !block.span.contains(position)) && isPositionSealed()) {
+      SourceView current = Objects.requireNonNull(view, "view");
+      Bytes rowsEnd = sealedRows.tryLoadRows(new Span(position, end), current.timestamp());
+      if (rowsEnd != null) {
+        selectRows(sealedRows::getColumn, null, sealedRows.getRowCount());
+        position = rowsEnd;
+        return output;
+      }
+      Span unserved = new Span(position, sealedRows.findUnservedEnd(position));
+      block = loader.buildBlock(unserved, readColumns.stream().toArray(), current, false);
+    }
     for (boolean mustBuild = false; ; mustBuild = true) {
       ColumnBlock current =
           block != null && block.span.contains(position) ? block : loadBlock(mustBuild);
@@ -123,6 +140,18 @@ public final class BlockScan implements AutoCloseable {
   public void close() {
     closeView();
     loader.close();
+    sealedRows.close();
+  }
+
+  /** Also drops a block that was built before the position was sealed. */
+  private boolean isPositionSealed() {
+    boolean isSealed =
+        sealedRows.findSealedStart(Objects.requireNonNull(view, "view"), position).equals(position);
+    ColumnBlock obsolete = isSealed ? index.findBlock(position, false).block() : null;
+    if (obsolete != null) {
+      index.dropBlock(obsolete);
+    }
+    return isSealed;
   }
 
   private ColumnBlock loadBlock(boolean mustBuild) {
@@ -151,10 +180,15 @@ public final class BlockScan implements AutoCloseable {
     BitSet columns = found == null ? new BitSet() : found.getColumnSet();
     columns.or(readColumns);
     columns.or(request.cachedColumns());
+    Bytes unsealedEnd = sealedRows.findSealedStart(current, position);
+    // A newer view can have a segment that the previous one lacked.
+    boolean isSealed = unsealedEnd.equals(position);
     Bytes limit =
         Bytes.min(
-            current.span().end(), Objects.requireNonNullElse(lookup.nextStart(), Span.ALL.end()));
-    return loader.buildBlock(new Span(position, limit), columns.stream().toArray(), current);
+            isSealed ? current.span().end() : unsealedEnd,
+            Objects.requireNonNullElse(lookup.nextStart(), Span.ALL.end()));
+    return loader.buildBlock(
+        new Span(position, limit), columns.stream().toArray(), current, !isSealed);
   }
 
   private boolean canServe(ColumnBlock candidate, SourceView current) {
@@ -188,6 +222,7 @@ public final class BlockScan implements AutoCloseable {
     if (view != null) {
       view.store().close();
       view = null;
+      sealedRows.forgetView();
     }
   }
 
@@ -208,19 +243,26 @@ public final class BlockScan implements AutoCloseable {
         isPrefix
             ? baseEnd
             : reader.listRows(span, baseStart, baseEnd, skipsBase ? 0 : current.base.rowCount());
+    selectRows(
+        column -> getColumn(current, column, skipsBase),
+        isPrefix ? null : reader.getOrderedRows(),
+        count);
+  }
+
+  /** Outputs those of {@code rows}, or of the first {@code rowCount}, that pass the filter. */
+  private void selectRows(IntFunction<Vector> columns, int @Nullable [] rows, int rowCount) {
+    int count = rowCount;
     if (count > 0) {
       for (int column : filterColumns) {
-        tableRows.setColumn(column, getColumn(current, column, skipsBase));
+        tableRows.setColumn(column, columns.apply(column));
       }
-      count = filter.selectRows(tableRows, isPrefix ? null : reader.getOrderedRows(), count);
+      count = filter.selectRows(tableRows, rows, count);
     }
     for (int column = 0; count > 0 && column < output.getWidth(); column++) {
       output
           .getColumn(column)
           .gather(
-              getColumn(current, request.outputColumns().get(column), skipsBase),
-              filter.getSelectedRows(),
-              count);
+              columns.apply(request.outputColumns().get(column)), filter.getSelectedRows(), count);
     }
     output.setRowCount(count);
   }

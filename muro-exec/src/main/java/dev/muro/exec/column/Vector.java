@@ -191,6 +191,20 @@ public final class Vector implements ValueSink {
   }
 
   @Override
+  public boolean tryAppendLongs(long[] values, int count) {
+    if (!kind.isOrderedByLong()) {
+      return false;
+    }
+    reserveRows(size + count);
+    System.arraycopy(values, 0, longs, size, count);
+    if (mayHaveNulls) {
+      Arrays.fill(nulls, size, size + count, false);
+    }
+    size += count;
+    return true;
+  }
+
+  @Override
   public void appendText(byte[] utf8, int offset, int length) {
     appendSlice(VectorKind.TEXT, utf8, offset, length);
   }

@@ -15,8 +15,13 @@ import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
+import dev.muro.storage.mvcc.ExpiredPatches;
 import dev.muro.storage.mvcc.Garbage;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.storage.mvcc.VersionCodec;
+import dev.muro.storage.rocks.RocksStore;
+import dev.muro.storage.segment.SegmentLimits;
+import dev.muro.storage.segment.SegmentSealer;
 import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.LocalView;
 import dev.muro.types.EvaluationContext;
@@ -37,8 +42,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares scans of blocks with scans of the store, at the same timestamp and while it changes. */
 class BlockScanTest {
@@ -55,6 +64,8 @@ class BlockScanTest {
   private long lastTimestamp = 100;
 
   @TempDir Path directory;
+  @TempDir Path storeDirectory;
+  private @Nullable RocksStore sealedStore;
 
   private static Bytes createSuffix(int number) {
     return Bytes.of(number / 256, number);
@@ -69,19 +80,68 @@ class BlockScanTest {
 
   private void openStore(BlockLimits limits) throws IOException {
     Simulation simulation = new Simulation(1, ClusterTopology.createUniform(1, 1));
-    columns =
-        new ColumnStore(
-            new MemoryStore(simulation.getNodes().getFirst().getDisk()), directory, limits);
+    Store base =
+        sealedStore == null
+            ? new MemoryStore(simulation.getNodes().getFirst().getDisk())
+            : sealedStore;
+    columns = new ColumnStore(base, directory, limits);
     store = columns.getObservedStore();
     writeRows(new Random(0), KEY_COUNT);
   }
 
+  @AfterEach
+  void closeStore() {
+    if (sealedStore != null) {
+      sealedStore.close();
+    }
+  }
+
+  /** Seals the first rows of {@code suffixes}, if the store has segments. */
+  private void sealRows(Span suffixes, int maxRowCount) {
+    if (sealedStore != null) {
+      var _ =
+          sealedStore
+              .createSealer()
+              .trySealPrefix(
+                  VersionCodec.getNewestRange(StorageKeys.createSpan(KEY_SPACE, suffixes)),
+                  new SegmentLimits(maxRowCount, 1 << 20),
+                  SegmentSealer.Worker.DIRECT);
+    }
+  }
+
   @Test
-  void staysExactThroughEveryKindOfChange() throws IOException {
+  void sealedRowsNeedNoBlock() throws IOException {
+    sealedStore = RocksStore.open(storeDirectory);
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
+    WriteBatch batch = store.createBatch();
+    Garbage.find(store, ALL_KEYS, lastTimestamp, Integer.MAX_VALUE).addDeletions(batch);
+    for (int number = 0; number < KEY_COUNT; number++) {
+      Bytes key = StorageKeys.createKey(KEY_SPACE, createSuffix(number));
+      Mvcc.insert(batch, key, lastTimestamp + 1, RowCodec.encode(new Object[] {(long) number}));
+    }
+    store.write(batch);
+    store.flush();
+    lastTimestamp++;
+    scanBlocks(List.of(StorageKeys.ALL_SUFFIXES), 0, List.of(1), lastTimestamp, ALL_KEYS.end());
+    assertThat(columns.getDiskBytes()).isPositive();
+    long builtRowCount = columns.getBuiltRowCount();
+    sealRows(StorageKeys.ALL_SUFFIXES, KEY_COUNT);
+    Random random = new Random(1);
+    for (int round = 0; round < 20; round++) {
+      checkScan(random, lastTimestamp);
+    }
+    assertThat(columns.getBuiltRowCount()).isEqualTo(builtRowCount);
+    checkScan(random, writeRows(random, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysExactThroughEveryKindOfChange(boolean isSealed) throws IOException {
+    sealedStore = isSealed ? RocksStore.open(storeDirectory) : null;
     openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
     Random random = new Random(1);
     long threshold = 0;
-    for (int round = 0; round < 2000; round++) {
+    for (int round = 0; round < (isSealed ? 600 : 2000); round++) {
       writeRows(random, random.nextInt(50) == 0 ? 400 : random.nextInt(8));
       WriteBatch batch = store.createBatch();
       switch (random.nextInt(60)) {
@@ -111,13 +171,21 @@ class BlockScanTest {
         default -> {}
       }
       store.write(batch);
+      if (isSealed && random.nextInt(6) == 0) {
+        // Without tombstones and patches, blocks can be read by column.
+        threshold = lastTimestamp - random.nextInt(2);
+        collectGarbage(threshold);
+        sealRows(generateSuffixes(random), 1 + random.nextInt(KEY_COUNT));
+      }
       checkScan(
           random, Math.max(threshold, lastTimestamp - random.nextInt(2) * random.nextInt(10)));
     }
   }
 
-  @Test
-  void staysExactUnderConcurrentWritesAndScans() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staysExactUnderConcurrentWritesAndScans(boolean isSealed) throws Exception {
+    sealedStore = isSealed ? RocksStore.open(storeDirectory) : null;
     openStore(new BlockLimits(8 << 20, 8 << 20, 128, 3));
     try (ExecutorService threads = Executors.newFixedThreadPool(4)) {
       List<Future<?>> results = new ArrayList<>();
@@ -126,10 +194,11 @@ class BlockScanTest {
         results.add(
             threads.submit(
                 () -> {
-                  for (int round = 0; round < 600; round++) {
+                  for (int round = 0; round < (isSealed ? 150 : 600); round++) {
                     long timestamp = writeRows(random, random.nextInt(10));
                     if (random.nextInt(10) == 0) {
                       columns.runMaintenance();
+                      sealRows(generateSuffixes(random), 500);
                     }
                     checkScan(random, timestamp);
                   }
@@ -295,6 +364,18 @@ class BlockScanTest {
       store.write(batch);
       return lastTimestamp;
     }
+  }
+
+  private void collectGarbage(long threshold) {
+    for (Span rest = ALL_KEYS; rest != null; ) {
+      WriteBatch batch = store.createBatch();
+      Garbage patches = ExpiredPatches.find(store, rest, threshold);
+      patches.addDeletions(batch);
+      Garbage.find(store, rest, threshold, Integer.MAX_VALUE).addDeletions(batch);
+      store.write(batch);
+      rest = patches.getResumeSpan();
+    }
+    store.flush();
   }
 
   private void importOlderState(Random random) {

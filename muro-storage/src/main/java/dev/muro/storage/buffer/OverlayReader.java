@@ -77,6 +77,15 @@ final class OverlayReader implements StoreReader {
     return entries.stream().mapToLong(entry -> entry.segment().getStoredBytes(entry.index())).sum();
   }
 
+  /** Returns the parts of {@code range} that the segments write or delete. */
+  List<Span> listChanges(Span range) {
+    List<OverlayIterator.Entry> entries = new ArrayList<>();
+    List<Span> changes =
+        new ArrayList<>(SpanSets.subtract(List.of(range), collectEntries(range, entries)));
+    entries.forEach(entry -> changes.add(Span.ofKey(entry.key())));
+    return changes;
+  }
+
   /** Returns the parts of {@code range} that no segment has deleted, in order. */
   private List<Span> collectEntries(Span range, List<OverlayIterator.Entry> entries) {
     List<Span> remaining = List.of(range);

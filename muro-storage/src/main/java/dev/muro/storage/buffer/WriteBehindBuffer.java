@@ -9,6 +9,7 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.segment.SealedRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -154,6 +155,12 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       @Override
       public StoreIterator openIterator(Span range, Direction direction) {
         return getReader().openIterator(range, direction);
+      }
+
+      @Override
+      public @Nullable SealedRange findSealedRange(Span range) {
+        SealedRange sealed = baseView.findSealedRange(range);
+        return sealed == null ? null : sealed.excludeChanges(reader.listChanges(sealed.range()));
       }
 
       @Override

@@ -26,6 +26,9 @@ final class BlockBuilder {
   /** Ends a block of many or long fields early. */
   private static final int MAX_HEAP_BYTES = 12 << 10;
 
+  /** A scan decodes a column of a whole block at once. */
+  private static final int MAX_DOCUMENT_BYTES = 1 << 20;
+
   private static final int MAX_CELL_COUNT = 32 * MAX_ROW_COUNT;
   private static final int MAX_VALUE_COUNT = 2048;
   private static final int MAX_SCALE = 1000;
@@ -47,6 +50,7 @@ final class BlockBuilder {
   private int keyColumnCount;
   private int valueColumnCount;
   private int rowCount;
+  private int documentBytes;
 
   BlockBuilder(Documents.Writer documents) {
     this.documents = documents;
@@ -60,6 +64,7 @@ final class BlockBuilder {
   boolean isFull() {
     return rowCount == MAX_ROW_COUNT
         || heap.size() >= MAX_HEAP_BYTES
+        || documentBytes >= MAX_DOCUMENT_BYTES
         || rowCount * (keyColumnCount + valueColumnCount) >= MAX_CELL_COUNT;
   }
 
@@ -96,6 +101,7 @@ final class BlockBuilder {
     heapOffsets.clear();
     keyColumnCount = 0;
     valueColumnCount = 0;
+    documentBytes = 0;
     rowCount = 0;
   }
 
@@ -240,6 +246,7 @@ final class BlockBuilder {
 
   private void setBytes(Column column, Bytes source, int start, int end) throws IOException {
     if (end - start >= Documents.MIN_BYTES) {
+      documentBytes += end - start;
       setCell(column, CellTag.DOCUMENT, documents.writeDocument(source.unwrap(), start, end));
     } else {
       setInline(column, source, start, end);

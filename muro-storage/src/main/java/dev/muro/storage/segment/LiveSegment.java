@@ -75,6 +75,19 @@ final class LiveSegment {
     return false;
   }
 
+  /** Returns the longest prefix of {@code range} whose blocks are all overlaid, or all not. */
+  SealedRange findUniformPrefix(Span range) {
+    SegmentIndex index = file.getIndex();
+    int blockIndex = index.findBlock(range.start());
+    int lastBlock = index.findLastBlock(range.end());
+    boolean isOverlaid = isOverlaid(blockIndex);
+    while (blockIndex < lastBlock && isOverlaid(blockIndex + 1) == isOverlaid) {
+      blockIndex++;
+    }
+    Bytes end = blockIndex < lastBlock ? index.getFirstKey(blockIndex + 1) : range.end();
+    return new SealedRange(new Span(range.start(), end), file, !isOverlaid);
+  }
+
   void acquire() {
     referenceCount.incrementAndGet();
   }

@@ -1,5 +1,7 @@
 package dev.muro.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -66,6 +68,17 @@ public final class MergedView implements StoreView {
       throw createClosedError();
     }
     return iterator;
+  }
+
+  @Override
+  public @Nullable SealedRange findSealedRange(Span range) {
+    List<Extent> extents = set.listExtents(range);
+    return extents.isEmpty()
+        ? null
+        : extents
+            .getFirst()
+            .segment()
+            .findUniformPrefix(requireNonNull(extents.getFirst().range().intersect(range)));
   }
 
   /** Another thread may close the view during a read. */

@@ -3,6 +3,7 @@ package dev.muro.storage.segment;
 import dev.muro.common.Bytes;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
+import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
 /** Merges RocksDB's entries into those of segments, and omits the keys that it marks as deleted. */
@@ -28,7 +29,7 @@ final class MergingIterator implements StoreIterator {
 
   private final Input overlay;
   private final Input sealed;
-  private final int orderSign;
+  private final Comparator<Bytes> keyOrder;
   private @Nullable Bytes currentKey;
 
   /** Null if the current entry is a segment's. */
@@ -39,7 +40,8 @@ final class MergingIterator implements StoreIterator {
   MergingIterator(StoreIterator overlay, StoreIterator sealed, Direction direction) {
     this.overlay = new Input(overlay);
     this.sealed = new Input(sealed);
-    orderSign = direction == Direction.FORWARD ? 1 : -1;
+    keyOrder =
+        direction == Direction.FORWARD ? Comparator.naturalOrder() : Comparator.reverseOrder();
   }
 
   @Override
@@ -49,7 +51,7 @@ final class MergingIterator implements StoreIterator {
       Bytes overlayKey = overlay.peekKey();
       Bytes sealedKey = sealed.peekKey();
       if (overlayKey == null
-          || (sealedKey != null && orderSign * sealedKey.compareTo(overlayKey) < 0)) {
+          || (sealedKey != null && keyOrder.compare(sealedKey, overlayKey) < 0)) {
         sealed.isConsumed = sealedKey != null;
         overlayValue = null;
         currentKey = sealedKey;

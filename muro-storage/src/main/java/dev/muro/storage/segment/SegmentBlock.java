@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.types.RowCodec;
+import dev.muro.types.ValueSink;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -120,11 +123,142 @@ final class SegmentBlock implements AutoCloseable {
     return output.toBytes();
   }
 
+  /**
+   * Returns whether each entry is a row at or below {@code timestamp}. It overwrites {@code
+   * buffer}.
+   */
+  boolean hasOnlyRowsUpTo(long timestamp, long[] buffer) {
+    PackedLongs headerTags = tags[keyColumnCount];
+    for (int row = headerTags.isConstant() ? 0 : rowCount - 1; row >= 0; row--) {
+      if (CellTag.getKind((int) headerTags.get(row)) != CellTag.ROW_VERSION) {
+        return false;
+      }
+    }
+    numbers[keyColumnCount].copyRows(0, rowCount, buffer, 0);
+    long maxTimestamp = 0;
+    for (int row = 0; row < rowCount; row++) {
+      maxTimestamp = Math.max(maxTimestamp, buffer[row]);
+    }
+    return maxTimestamp <= timestamp;
+  }
+
+  /** Returns whether one of the rows' {@code rowColumns} holds a document. */
+  boolean hasDocumentsIn(BitSet rowColumns) {
+    for (int column = keyColumnCount + 1; column < columnCount; column++) {
+      if (rowColumns.get(column - keyColumnCount - 1) && hasDocuments(column)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasDocuments(int column) {
+    for (int row = tags[column].isConstant() ? 0 : rowCount - 1; row >= 0; row--) {
+      if (tags[column].get(row) == CellTag.DOCUMENT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Appends {@code rowColumn} of the rows {@code start} to {@code end}, of which there is one. */
+  void readColumn(int rowColumn, int start, int end, ValueSink sink, long[] buffer) {
+    int column = keyColumnCount + 1 + rowColumn;
+    if (column >= columnCount) {
+      for (int row = start; row < end; row++) {
+        sink.appendValue(null);
+      }
+      return;
+    }
+    if (transferCell(column, start, sink) && tags[column].isConstant()) {
+      numbers[column].copyRows(start + 1, end, buffer, 0);
+      if (sink.tryAppendLongs(buffer, end - start - 1)) {
+        return;
+      }
+    }
+    for (int row = start + 1; row < end; row++) {
+      transferCell(column, row, sink);
+    }
+  }
+
+  /** Appends a row's value, and returns whether {@code sink} got the cell's number as it is. */
+  private boolean transferCell(int column, int row, ValueSink sink) {
+    int tag = (int) tags[column].get(row);
+    long number = numbers[column].get(row);
+    // The tags that are not a row's value have the type tag of NULL.
+    int typeTag = CellTag.getFirstParameter(tag);
+    switch (typeTag) {
+      case RowCodec.INTEGER -> sink.appendInteger(number);
+      case RowCodec.SMALL_NUMERIC -> sink.appendNumeric(number, CellTag.getSecondParameter(tag));
+      case RowCodec.DATE -> sink.appendDate(number);
+      case RowCodec.TIMESTAMP, RowCodec.TIMESTAMPTZ ->
+          sink.appendTimestamp(number, typeTag == RowCodec.TIMESTAMPTZ);
+      default -> {
+        transferEncodedCell(tag, number, sink);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void transferEncodedCell(int tag, long number, ValueSink sink) {
+    if (tag == CellTag.INLINE) {
+      BytesReader field = openHeap(number);
+      var _ = field.readVarInt();
+      RowCodec.transferValue(field, sink);
+    } else if (tag == CellTag.ABSENT) {
+      sink.appendValue(null);
+    } else {
+      output.clear();
+      writeCell(output, tag, number);
+      RowCodec.transferValue(new BytesReader(Bytes.wrap(output.getBuffer())), sink);
+    }
+  }
+
+  /**
+   * Passes the keys of the rows {@code start} to {@code end} to {@code sink}, without their section
+   * byte. Each key is built in {@code buffer} from the first cell in which it differs from the
+   * last.
+   */
+  void readUserKeys(int start, int end, SealedColumns.KeySink sink, BytesWriter buffer) {
+    int[] cellOffsets = new int[keyColumnCount];
+    int[] lastTags = new int[keyColumnCount];
+    long[] lastNumbers = new long[keyColumnCount];
+    int firstVaryingColumn = 0;
+    while (firstVaryingColumn < keyColumnCount
+        && tags[firstVaryingColumn].isConstant()
+        && numbers[firstVaryingColumn].isConstant()) {
+      firstVaryingColumn++;
+    }
+    buffer.clear();
+    for (int row = start; row < end; row++) {
+      boolean isChanged = row == start;
+      for (int column = isChanged ? 0 : firstVaryingColumn; column < keyColumnCount; column++) {
+        int tag = (int) tags[column].get(row);
+        long number = numbers[column].get(row);
+        if (!isChanged && (number != lastNumbers[column] || tag != lastTags[column])) {
+          isChanged = true;
+          buffer.truncate(cellOffsets[column]);
+        }
+        if (isChanged) {
+          cellOffsets[column] = buffer.size();
+          lastTags[column] = tag;
+          lastNumbers[column] = number;
+          writeCell(buffer, tag, number);
+        }
+      }
+      sink.appendKey(buffer.getBuffer(), 1, buffer.size() - 1);
+    }
+  }
+
+  long estimateHeapBytes() {
+    return page.length + output.getBuffer().length + 128L * tags.length;
+  }
+
   /** Passes the address of each document to {@code visitor}. */
   void visitDocuments(LongConsumer visitor) {
     for (int column = keyColumnCount; column < columnCount; column++) {
-      boolean hasNone = tags[column].isConstant() && tags[column].get(0) != CellTag.DOCUMENT;
-      for (int row = 0; !hasNone && row < rowCount; row++) {
+      for (int row = hasDocuments(column) ? 0 : rowCount; row < rowCount; row++) {
         if (tags[column].get(row) == CellTag.DOCUMENT) {
           visitor.accept(numbers[column].get(row));
         }

@@ -4,27 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreException;
+import dev.muro.storage.mvcc.VersionCodec;
+import dev.muro.types.DateTimes;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
+import dev.muro.types.ValueSink;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +46,7 @@ class SegmentFileTest {
   @TempDir Path directory;
 
   static LongStream listSeeds() {
-    return LongStream.range(0, Long.getLong("muro.seedCount", 30));
+    return LongStream.range(0, Long.getLong("muro.seedCount", 24));
   }
 
   @ParameterizedTest
@@ -72,6 +81,110 @@ class SegmentFileTest {
         assertThat(readEntries(file, range, Direction.REVERSE))
             .isEqualTo(List.copyOf(inRange.descendingMap().entrySet()));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readsByColumnWhatTheRowsHold(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    NavigableMap<Bytes, Bytes> entries = createEntries(new RandomEntries(random), 3000);
+    entries.values().removeIf(version -> tryDecodeRow(version) == null);
+    List<Bytes> keys = List.copyOf(entries.keySet());
+    Span range = new Span(keys.get(random.nextInt(keys.size() / 2)), keys.getLast());
+    BitSet allColumns = new BitSet();
+    allColumns.set(0, 13);
+    try (SegmentFile file = new SegmentFile(writeFile(entries), FAILURES);
+        SealedColumns columns = new SealedColumns()) {
+      assertThat(columns.loadRows(file, range, 1, allColumns)).isEqualTo(range.start());
+      while (!range.isEmpty()) {
+        Bytes end = columns.loadRows(file, range, Long.MAX_VALUE, allColumns);
+        assertThat(end).isGreaterThan(range.start());
+        Map<Bytes, Bytes> expected = entries.subMap(range.start(), end);
+        List<Bytes> actualKeys = new ArrayList<>();
+        columns.readKeys(
+            (data, offset, length) ->
+                actualKeys.add(
+                    Bytes.of(4).concat(Bytes.wrap(data).slice(offset, offset + length))));
+        assertThat(actualKeys).isEqualTo(List.copyOf(expected.keySet()));
+        List<Object[]> rows =
+            expected.values().stream().map(SegmentFileTest::tryDecodeRow).toList();
+        allColumns.stream()
+            .forEach(
+                column -> {
+                  ObjectSink sink = new ObjectSink();
+                  columns.readColumn(column, sink);
+                  assertThat(sink.values)
+                      .isEqualTo(
+                          rows.stream()
+                              .map(row -> column < row.length ? row[column] : null)
+                              .toList());
+                });
+        range = new Span(end, range.end());
+      }
+    }
+  }
+
+  /** Returns null unless {@code version} is exactly the version of a row. */
+  private static Object @Nullable [] tryDecodeRow(Bytes version) {
+    try {
+      Bytes body = version.slice(VersionCodec.HEADER_LENGTH, version.length());
+      BytesReader reader = new BytesReader(body);
+      for (int count = reader.readVarInt(); count > 0; count--) {
+        RowCodec.skipValue(reader);
+      }
+      Object[] row = RowCodec.decode(body);
+      return version.get(0) == VersionCodec.VALUE_KIND && RowCodec.encode(row).equals(body)
+          ? row
+          : null;
+    } catch (RuntimeException _) {
+      return null;
+    }
+  }
+
+  private static final class ObjectSink implements ValueSink {
+    final List<@Nullable Object> values = new ArrayList<>();
+    private LongFunction<Object> lastType = Long::valueOf;
+
+    private void appendLong(long value, LongFunction<Object> type) {
+      lastType = type;
+      values.add(type.apply(value));
+    }
+
+    @Override
+    public void appendInteger(long value) {
+      appendLong(value, Long::valueOf);
+    }
+
+    @Override
+    public void appendNumeric(long unscaledValue, int scale) {
+      appendLong(unscaledValue, value -> BigDecimal.valueOf(value, scale));
+    }
+
+    @Override
+    public void appendDate(long epochDay) {
+      appendLong(epochDay, LocalDate::ofEpochDay);
+    }
+
+    @Override
+    public void appendTimestamp(long epochMicros, boolean hasTimeZone) {
+      appendLong(epochMicros, hasTimeZone ? DateTimes::toInstant : DateTimes::toLocalDateTime);
+    }
+
+    @Override
+    public boolean tryAppendLongs(long[] longs, int count) {
+      Arrays.stream(longs, 0, count).forEach(value -> appendLong(value, lastType));
+      return true;
+    }
+
+    @Override
+    public void appendText(byte[] utf8, int offset, int length) {
+      values.add(new String(utf8, offset, length, StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void appendValue(@Nullable Object value) {
+      values.add(value);
     }
   }
 

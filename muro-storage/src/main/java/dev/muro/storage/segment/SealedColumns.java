@@ -1,0 +1,112 @@
+package dev.muro.storage.segment;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
+import dev.muro.types.ValueSink;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Reads the rows of a few consecutive blocks by column, without building their entries. It serves
+ * blocks in which every entry is one row, at or below the reader's timestamp. Not thread-safe.
+ */
+public final class SealedColumns implements AutoCloseable {
+  private static final int MAX_BLOCK_COUNT = 8;
+
+  /** Receives a key as a slice of {@code data}, which it must not keep. */
+  @FunctionalInterface
+  public interface KeySink {
+    void appendKey(byte[] data, int offset, int length);
+  }
+
+  /** The rows {@code start} to {@code end} of {@code block}. */
+  private record Rows(SegmentBlock block, int start, int end) {}
+
+  private final List<SegmentBlock> blocks = new ArrayList<>();
+  private final List<Rows> loadedRows = new ArrayList<>();
+  private final long[] numbers = new long[BlockBuilder.MAX_ROW_COUNT];
+  private final BytesWriter buffer = new BytesWriter();
+  private int rowCount;
+
+  /**
+   * Returns the end of the block of {@code range}'s start, or of {@code range} if that is lower.
+   */
+  public static Bytes findBlockEnd(SegmentFile file, Span range) {
+    return getBlockEnd(file.getIndex(), file.getIndex().findBlock(range.start()), range);
+  }
+
+  private static Bytes getBlockEnd(SegmentIndex index, int blockIndex, Span range) {
+    return blockIndex + 1 < index.getBlockCount()
+        ? Bytes.min(range.end(), index.getFirstKey(blockIndex + 1))
+        : range.end();
+  }
+
+  /**
+   * Loads the rows of the first store keys of {@code range}, and returns where those keys end. That
+   * is the range's start if the first block cannot be served. Blocking.
+   *
+   * @param columns the columns that may be read, whose documents limit the number of rows
+   */
+  public Bytes loadRows(SegmentFile file, Span range, long timestamp, BitSet columns) {
+    loadedRows.clear();
+    rowCount = 0;
+    SegmentIndex index = file.getIndex();
+    int firstBlock = index.findBlock(range.start());
+    Bytes position = range.start();
+    boolean isFull = false;
+    for (int count = 0; !isFull && !position.equals(range.end()); count++) {
+      if (count == blocks.size()) {
+        blocks.add(SegmentBlock.acquire());
+      }
+      SegmentBlock block = blocks.get(count);
+      block.load(file, firstBlock + count, true);
+      if (!block.hasOnlyRowsUpTo(timestamp, numbers)) {
+        break;
+      }
+      position = getBlockEnd(index, firstBlock + count, range);
+      Rows rows =
+          new Rows(
+              block,
+              count == 0 ? block.findRow(range.start()) : 0,
+              position.equals(range.end()) ? block.findRow(position) : block.getRowCount());
+      if (rows.start() < rows.end()) {
+        loadedRows.add(rows);
+        rowCount += rows.end() - rows.start();
+      }
+      isFull = count + 1 == MAX_BLOCK_COUNT || block.hasDocumentsIn(columns);
+    }
+    return position;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Appends the values of {@code column} of the loaded rows. It is NULL in a row that lacks it. */
+  public void readColumn(int column, ValueSink sink) {
+    for (Rows rows : loadedRows) {
+      rows.block().readColumn(column, rows.start(), rows.end(), sink, numbers);
+    }
+  }
+
+  /** Appends the user keys of the loaded rows. */
+  public void readKeys(KeySink sink) {
+    for (Rows rows : loadedRows) {
+      rows.block().readUserKeys(rows.start(), rows.end(), sink, buffer);
+    }
+  }
+
+  public long estimateHeapBytes() {
+    return blocks.stream().mapToLong(SegmentBlock::estimateHeapBytes).sum()
+        + buffer.getBuffer().length;
+  }
+
+  @Override
+  public void close() {
+    blocks.forEach(SegmentBlock::close);
+    blocks.clear();
+    loadedRows.clear();
+  }
+}
