@@ -347,6 +347,7 @@
         <configuration>
           <argLine>-Xmx2g --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvmOptions}</argLine>
           <environmentVariables>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
             <XDG_STATE_HOME>${java.io.tmpdir}/muro-test-state-${user.name}</XDG_STATE_HOME>
           </environmentVariables>
         </configuration>

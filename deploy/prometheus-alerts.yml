@@ -67,3 +67,28 @@ groups:
         for: 0m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has a {{ $labels.use }} certificate that expires within 30 days."}
+      - alert: MuroArchiveLags
+        expr: muro_archive_lag_seconds > 120
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The archive cannot restore the last {{ $value | humanizeDuration }}; muro.jobs has the cause."}
+      - alert: MuroJobStalled
+        expr: muro_stalled_jobs > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "A job makes no progress; muro.jobs has its error."}
+      - alert: MuroJobFailed
+        expr: time() - muro_job_failure_timestamp_seconds < 3600
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "A job has failed in the last hour; muro.jobs has its error."}
+      - alert: MuroUnavailableErrors
+        expr: rate(muro_errors_total{sqlstate=~"57P03|40003"}[1m]) > 0.1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} keeps answering with {{ $labels.sqlstate }}."}
+      - alert: MuroInternalErrors
+        expr: increase(muro_errors_total{sqlstate=~"XX..."}[10m]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has answered with {{ $labels.sqlstate }}; its log has the cause."}

@@ -1,5 +1,6 @@
 package dev.muro.backup;
 
+import dev.muro.backup.repository.SnapshotLock;
 import dev.muro.backup.repository.BackupIndex;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
@@ -108,8 +109,8 @@ public final class BackupService {
   }
 
   /**
-   * As {@link #takeSnapshot}, and leaves the cluster's one archiving job running. Fails with 55000
-   * if that is paused.
+   * As {@link #takeSnapshot}, and leaves the cluster's one archiving job running. A running one
+   * continues with the credentials of {@code location}. Fails with 55000 if it is paused.
    */
   public void startArchive(BackupLocation location, Set<Bytes> fenceKeys) {
     checkNoRestore();
@@ -127,20 +128,34 @@ public final class BackupService {
           SqlState.OBJECT_IN_USE,
           "job "
               + running.get().id()
-              + " archives with another location or other secrets; cancel it first");
+              + " archives with another location or encryption key; cancel it first");
     }
     checkNotPaused(running.get());
+    if (!running.get().payload().equals(payload)) {
+      // Before the snapshot, during which the job's credentials could expire.
+      checkAccess(location);
+      jobs.replacePayload(running.get().id(), payload);
+    }
     long timestamp = node.findFreshTimestamp();
     takeSnapshot(location, fenceKeys);
-    jobs.replacePayload(running.get().id(), payload);
     awaitArchive(running.get().id(), timestamp);
+  }
+
+  /** Fails unless {@code location} has the right key, and credentials that may write to it. */
+  private void checkAccess(BackupLocation location) {
+    try (BackupRepository repository = node.openRepository(node.secrets().encryptSecrets(location))) {
+ // No job has this identifier, so the next snapshot releases the lock if this call cannot.
+      SnapshotLock lock = new SnapshotLock(node.getClusterId(), 0, node.findFreshTimestamp());
+      repository.acquireLock(lock);
+      repository.releaseLock(lock);
+    }
   }
 
   private boolean canContinueArchive(BackupLocation running, BackupLocation requested) {
     try {
-      return node.secrets().decryptSecrets(running).equals(requested);
+      return node.secrets().decryptSecrets(running).omitCredentials().equals(requested.omitCredentials());
     } catch (MuroException _) {
-      // The password has changed. The snapshot of the repeated command checks its key.
+      // The password has changed. The location has a file that checks the key.
       return running.path().equals(requested.path());
     }
   }
@@ -188,8 +203,7 @@ public final class BackupService {
    */
   public Instant restoreBackup(
       BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
-
-    BackupLocation source =
+ BackupLocation source =
         node.secrets()
             .encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
     RestoreJob.Request request =

@@ -31,6 +31,17 @@ public final class RecoveryPoints {
     return jobs.stream().mapToLong(RecoveryPoints::getSavedNanos).filter(nanos -> nanos > 0).max();
   }
 
+  /**
+   * Returns the age at {@code nowNanos} of the newest time that an unfinished archive among {@code
+   * jobs} can restore, or of its start during its first snapshot. Returns 0 without such a job.
+   */
+  public static long computeArchiveLagNanos(List<JobRecord> jobs, long nowNanos) {
+    return jobs.stream()
+        .filter(job -> job.kind().equals(BackupService.ARCHIVE_KIND) && !job.state().isFinished())
+        .mapToLong(job -> Math.max(0, nowNanos - Math.max(job.startedAtNanos(), getSavedNanos(job))))
+        .sum();
+  }
+
   static long getSavedNanos(JobRecord job) {
     if (job.kind().equals(BackupService.ARCHIVE_KIND) && !job.progress().checkpoint().isEmpty()) {
       BackupRun.Checkpoint checkpoint =

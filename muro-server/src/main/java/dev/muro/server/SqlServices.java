@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.server.status.JobMetrics;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
@@ -146,7 +147,8 @@ public record SqlServices(
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("pin of backups", data.backups()::refreshPin);
-    refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
+    refreshTasks.put("metrics of jobs", new JobMetrics(data.jobs(), data.backups(), environment.clock(), environment.controls().metrics())::refreshMetrics);
+ refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put(
         "abandoned fences",
         new AbandonedFences(

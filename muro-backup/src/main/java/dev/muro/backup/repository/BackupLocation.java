@@ -30,7 +30,9 @@ public record BackupLocation(String path, Map<String, String> options) {
           "aws_secret_access_key",
           "aws_session_token");
 
-  public static final String S3_PREFIX = "s3://";
+  private static final List<String> CREDENTIAL_OPTIONS = List.of("aws_access_key_id", "aws_secret_access_key", "aws_session_token");
+
+ public static final String S3_PREFIX = "s3://";
   private static final int MIN_KEY_LENGTH = 32;
 
   public BackupLocation {
@@ -74,6 +76,13 @@ public record BackupLocation(String path, Map<String, String> options) {
   public BackupLocation withOption(String name, String value) {
     Map<String, String> newOptions = new LinkedHashMap<>(options);
     newOptions.put(name, value);
+    return new BackupLocation(path, newOptions);
+  }
+
+  /** Returns this location without the options that may be renewed while it is in use. */
+  public BackupLocation omitCredentials() {
+    Map<String, String> newOptions = new LinkedHashMap<>(options);
+    CREDENTIAL_OPTIONS.forEach(newOptions::remove);
     return new BackupLocation(path, newOptions);
   }
 

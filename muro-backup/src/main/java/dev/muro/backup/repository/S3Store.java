@@ -1,5 +1,7 @@
 package dev.muro.backup.repository;
 
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -39,6 +41,9 @@ final class S3Store implements ObjectStore {
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(UrlConnectionHttpClient.builder())
+            // Older servers reject aws-chunked uploads and their trailers. All accept Content-MD5.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .region(Region.of(options.getOrDefault("aws_region", "us-east-1")));
     if (options.containsKey("aws_endpoint_url")) {
       builder.endpointOverride(URI.create(options.get("aws_endpoint_url"))).forcePathStyle(true);
@@ -66,8 +71,7 @@ final class S3Store implements ObjectStore {
                     request ->
                         request
                             .bucket(bucket)
-                            .key(prefix + name)
-                            .overrideConfiguration(
+                            .key(prefix + name).contentMD5(Md5Utils.md5AsBase64(content)).overrideConfiguration(
                                 options -> options.apiCallAttemptTimeout(UPLOAD_TIMEOUT)),
                     RequestBody.fromBytes(content)));
   }

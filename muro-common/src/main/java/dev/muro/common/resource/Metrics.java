@@ -1,5 +1,7 @@
 package dev.muro.common.resource;
 
+import java.util.function.Supplier;
+import dev.muro.common.SqlState;
 /** Receives a node's measurements. Thread-safe, and cheap enough for every request. */
 public interface Metrics {
   /** Discards all measurements. */
@@ -15,6 +17,12 @@ public interface Metrics {
   void recordDuration(Timing timing, long nanos);
 
   void countEvent(Event event);
+
+  /** Counts an error that was sent to a client. */
+  default void countError(SqlState state) {}
+
+  /** Publishes the result of {@code value}, which must not block, as the metric {@code name}. */
+  default void registerGauge(String name, Supplier<Number> value) {}
 
   /** Returns all durations that were recorded for {@code timing}, if they are kept. */
   default DurationHistogram readHistogram(Timing timing) {

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.resource.Metrics;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
@@ -39,6 +40,7 @@ public final class Session {
 
   private final StatementCache statementCache;
   private final Engine engine;
+ private final Metrics metrics;
   private final ReadConfirmation readConfirmation;
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -65,6 +67,7 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
+ metrics = services.controls().metrics();
     this.objects = new SessionObjects(engine, reader.getMemory(), this::createLockHolder);
     this.readConfirmation = new ReadConfirmation(engine);
     this.retainedSize = objects::compactStatements;
@@ -313,7 +316,8 @@ public final class Session {
     }
     executor.endStatement();
     executor.getCancellation().reset();
-    writer.writeError("ERROR", reported, location);
+    metrics.countError(reported.getSqlState());
+ writer.writeError("ERROR", reported, location);
     if (isSimpleQuery) {
       batch.setPosition(batch.getStepCount() - 1);
     } else {

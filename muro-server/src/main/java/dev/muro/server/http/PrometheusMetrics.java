@@ -1,5 +1,7 @@
 package dev.muro.server.http;
 
+import java.util.function.Supplier;
+import dev.muro.common.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.IdlePolling;
@@ -44,6 +46,9 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   private static final double[] BUCKET_BOUNDS_NANOS =
       DurationHistogram.BOUNDS_NANOS.stream().mapToDouble(Double::doubleValue).toArray();
 
+  /** Their series start at 0, since Prometheus sees no increase in a series' first value. */
+  private static final List<SqlState> ALERTED_ERRORS = List.of(SqlState.CANNOT_CONNECT_NOW, SqlState.STATEMENT_COMPLETION_UNKNOWN, SqlState.INTERNAL_ERROR, SqlState.DATA_CORRUPTED);
+
   private final PrometheusMeterRegistry registry = MetricHelp.createRegistry();
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
   private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
@@ -85,8 +90,8 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
       timers.put(timing, registry.timer(formatName(timing)));
     }
     for (Event event : Event.values()) {
-      counters.put(event, registry.counter(formatName(event)));
-    }
+      counters.put(event, registry.counter(formatName(event))); }
+ ALERTED_ERRORS.forEach(this::getErrorCounter);
   }
 
   @Override
@@ -104,7 +109,20 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   }
 
   @Override
-  public DurationHistogram readHistogram(Timing timing) {
+  public void countError(SqlState state) {
+    getErrorCounter(state).increment();
+  }
+
+  private Counter getErrorCounter(SqlState state) {
+    return registry.counter("muro.errors", "sqlstate", state.getCode());
+  }
+
+  @Override
+  public void registerGauge(String name, Supplier<Number> value) {
+    Gauge.builder(name, value).register(registry);
+  }
+
+  @Override public DurationHistogram readHistogram(Timing timing) {
     HistogramSnapshot snapshot = requireNonNull(timers.get(timing)).takeSnapshot();
     List<Long> counts = new ArrayList<>();
     long cumulativeCount = 0;
