@@ -10,7 +10,7 @@ Its two nearest sites hold its copies: `hq` has 6 × 4 cores and `r07` 6 × 2. E
 
 ## What the first runs showed
 
-[The manual](../docs/reference/performance.md#the-full-bank-on-251-machines) has the figures. The grid formed within two minutes, and every region had a leader in its site 30 s into the load.
+[The earlier measurements](measurements-before-0.6.0.md#the-full-bank-on-251-machines) have the figures. The grid formed within two minutes, and every region had a leader in its site 30 s into the load.
 A temporary counter in `Rpc` logged each node's messages by type, which found most of the following.
 
 | Observation | Cause | Change |

@@ -17,6 +17,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Running a cluster from a checkout](local-cluster.md)
 - [Payday on 41 sites](payday-on-41-sites.md)
 - [The full bank on 41 sites](full-bank-on-41-sites.md)
+- [Where the time goes with 2 billion postings](two-billion-postings.md)
+- [Measurements before 0.6.0](measurements-before-0.6.0.md)
 - [Leads that nobody has run](untested-leads.md)
 - [What the fixes after 0c2ac4b6 cost payday](cost-of-fixes.md)
 - [Where the time goes in payday](where-the-time-goes.md)
@@ -54,6 +56,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Losing the hot site at the peak](failover-at-the-peak.md)
 - [Leaders that are slow but run](gray-failures.md)
 - [One replicated member record](member-record.md)
+- [Gates for new messages and formats](protocol-gates.md)
 - [Peer transport](peer-transport.md)
 - [Raft's log, flow control and election timing](raft-log-and-elections.md)
 - [Recovering from an old or empty disk](raft-recovery.md)

@@ -1,6 +1,6 @@
 # Audits of 20 million rows, slow nodes and the interest run
 
-[Performance](../docs/reference/performance.md#audits) has the commands and the machines.
+[The earlier measurements](measurements-before-0.6.0.md#audits) have the commands and the machines.
 
 ## Large audits
 

@@ -38,7 +38,7 @@ and a follower then for its leader. Skipping the wait in the snapshot's round wo
 
 ## The miss
 
-[Performance](../docs/reference/performance.md#beside-the-tellers) has the p99s. Home reads meet the limit, and classes that cross a link miss it in two of three runs.
+[The earlier measurements](measurements-before-0.6.0.md#beside-the-tellers) have the p99s. Home reads meet the limit, and classes that cross a link miss it in two of three runs.
 The cause is not established. Candidates are the pacer, which finds a link's rate by causing a queue, and the emulator, which shared cores with the tasks.
 The report also counts an operation as concurrent with an audit if they overlap at all, which puts more of the slow ones there. In the unlisted warm-up run,
 one audit took 7 s, and the p99 of cross-region transfers during audits was 104 ms.

@@ -14,7 +14,7 @@ Runs 2 to 4 shared one loaded cluster, with a restart between them, so the hot r
 | 2 | Does more memory for spans suffice, with prefix filters? | No: 10,600 to 17,800/s. Stopped after six minutes, unchecked. | 0 to 7% |
 | 3 | 9deb7de9: does it pass once only real disk waits count? Its nodes aimed at 3,520 MiB. | **4.3% missed,** at 12,700 to 29,000/s. For 10 s, a CPU test of mine also ran on the hot machine. | 0.8% |
 | 4 | Do sibling scans and packed changes leave a margin, at 3,210 MiB? Four minutes. | The hot site missed 0.8%, all in the first 50 s of its peak, and then kept up on 1.85 cores. Unchecked. | 0.4% |
-| 5 | 3b3d3668, on a new cluster: does it pass with huge pages, earlier absence filters and real-time loops? And `outage`? | **0.25% missed,** and 19% in the outage. [The manual](../docs/reference/performance.md#payday-on-41-sites) has the figures. | 0.03% |
+| 5 | 3b3d3668, on a new cluster: does it pass with huge pages, earlier absence filters and real-time loops? And `outage`? | **0.25% missed,** and 19% in the outage. [The earlier measurements](measurements-before-0.6.0.md#payday-on-41-sites) have the figures. | 0.03% |
 
 Every answer of runs 1, 3 and 5 was right. The raw files of run 1 are lost.
 

@@ -11,7 +11,7 @@ The smallest setup has one site of 6, 12 or 24 one-core machines, and two sites 
 
 ## First result
 
-[The manual](../docs/reference/performance.md#sites-of-many-small-machines) has the figures. All three sizes collapsed at 20,400/s; their best 5 s were 4,500, 8,500 and 12,900/s.
+[The earlier measurements](measurements-before-0.6.0.md#sites-of-many-small-machines) have the figures. All three sizes collapsed at 20,400/s; their best 5 s were 4,500, 8,500 and 12,900/s.
 Warm, 12 and 24 machines then served 400/s each without a miss. So throughput doubled with the machines, at a quarter of the aim. 61,200/s was not tried.
 
 | Cause | Evidence |

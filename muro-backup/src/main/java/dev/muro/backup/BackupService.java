@@ -1,10 +1,10 @@
 package dev.muro.backup;
 
-import dev.muro.backup.repository.SnapshotLock;
 import dev.muro.backup.repository.BackupIndex;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.RestorePoint;
+import dev.muro.backup.repository.SnapshotLock;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -143,8 +143,9 @@ public final class BackupService {
 
   /** Fails unless {@code location} has the right key, and credentials that may write to it. */
   private void checkAccess(BackupLocation location) {
-    try (BackupRepository repository = node.openRepository(node.secrets().encryptSecrets(location))) {
- // No job has this identifier, so the next snapshot releases the lock if this call cannot.
+    try (BackupRepository repository =
+        node.openRepository(node.secrets().encryptSecrets(location))) {
+      // No job has this identifier, so the next snapshot releases the lock if this call cannot.
       SnapshotLock lock = new SnapshotLock(node.getClusterId(), 0, node.findFreshTimestamp());
       repository.acquireLock(lock);
       repository.releaseLock(lock);
@@ -153,7 +154,10 @@ public final class BackupService {
 
   private boolean canContinueArchive(BackupLocation running, BackupLocation requested) {
     try {
-      return node.secrets().decryptSecrets(running).omitCredentials().equals(requested.omitCredentials());
+      return node.secrets()
+          .decryptSecrets(running)
+          .omitCredentials()
+          .equals(requested.omitCredentials());
     } catch (MuroException _) {
       // The password has changed. The location has a file that checks the key.
       return running.path().equals(requested.path());
@@ -203,7 +207,7 @@ public final class BackupService {
    */
   public Instant restoreBackup(
       BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
- BackupLocation source =
+    BackupLocation source =
         node.secrets()
             .encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
     RestoreJob.Request request =

@@ -38,7 +38,8 @@ public final class RecoveryPoints {
   public static long computeArchiveLagNanos(List<JobRecord> jobs, long nowNanos) {
     return jobs.stream()
         .filter(job -> job.kind().equals(BackupService.ARCHIVE_KIND) && !job.state().isFinished())
-        .mapToLong(job -> Math.max(0, nowNanos - Math.max(job.startedAtNanos(), getSavedNanos(job))))
+        .mapToLong(
+            job -> Math.max(0, nowNanos - Math.max(job.startedAtNanos(), getSavedNanos(job))))
         .sum();
   }
 

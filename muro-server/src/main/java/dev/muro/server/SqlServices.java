@@ -1,6 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.server.status.JobMetrics;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
@@ -30,6 +29,7 @@ import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.status.ClusterAdminService;
+import dev.muro.server.status.JobMetrics;
 import dev.muro.server.status.PeerContext;
 import dev.muro.server.status.SystemViews;
 import dev.muro.storage.mvcc.ObservedStore;
@@ -147,8 +147,12 @@ public record SqlServices(
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("pin of backups", data.backups()::refreshPin);
-    refreshTasks.put("metrics of jobs", new JobMetrics(data.jobs(), data.backups(), environment.clock(), environment.controls().metrics())::refreshMetrics);
- refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
+    refreshTasks.put(
+        "metrics of jobs",
+        new JobMetrics(
+                data.jobs(), data.backups(), environment.clock(), environment.controls().metrics())
+            ::refreshMetrics);
+    refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put(
         "abandoned fences",
         new AbandonedFences(

@@ -24,7 +24,10 @@ class ArchiveCredentialsTest {
       try (TestCluster cluster = new TestCluster(directory.resolve("source"), 1);
           Connection connection = cluster.connect(0)) {
         s3.validTokens.add("first");
-        executeSql(connection, "CREATE TABLE payments (id int PRIMARY KEY)", formatCall("backup", "true", s3, "first"));
+        executeSql(
+            connection,
+            "CREATE TABLE payments (id int PRIMARY KEY)",
+            formatCall("backup", "true", s3, "first"));
         s3.validTokens.clear();
         executeSql(connection, "INSERT INTO payments VALUES (1)");
         Thread.sleep(10);
@@ -43,9 +46,11 @@ class ArchiveCredentialsTest {
         s3.validTokens.add("second");
         executeSql(connection, formatCall("backup", "true", s3, "second"));
 
-        assertThat(executeSql(connection, "SELECT state FROM muro.jobs WHERE kind = 'archive'")).containsExactly("running");
+        assertThat(executeSql(connection, "SELECT state FROM muro.jobs WHERE kind = 'archive'"))
+            .containsExactly("running");
         assertThat(fetchMetric(cluster, "muro_job_failure_timestamp_seconds")).isZero();
-        assertThatThrownBy(() -> executeSql(connection, formatCall("backup", "false", s3, "first"))).hasMessageContaining("ExpiredToken");
+        assertThatThrownBy(() -> executeSql(connection, formatCall("backup", "false", s3, "first")))
+            .hasMessageContaining("ExpiredToken");
         while (fetchMetric(cluster, "muro_job_failure_timestamp_seconds") == 0) {
           Thread.sleep(100);
         }
@@ -59,13 +64,17 @@ class ArchiveCredentialsTest {
     }
   }
 
-  private static String formatCall(String procedure, String argument, TestS3Server s3, String token) {
+  private static String formatCall(
+      String procedure, String argument, TestS3Server s3, String token) {
     return "CALL muro.%s('s3://%s/muro', %s, NULL, '%s', 'us-east-1', 'dummy', 'dummy', '%s')"
         .formatted(procedure, TestS3Server.BUCKET, argument, s3.getEndpoint(), token);
   }
 
   private static double fetchMetric(TestCluster cluster, String series) throws IOException {
-    try (InputStream input = URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics").toURL().openStream()) {
+    try (InputStream input =
+        URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics")
+            .toURL()
+            .openStream()) {
       return new String(input.readAllBytes(), UTF_8)
           .lines()
           .filter(line -> line.startsWith(series + " "))

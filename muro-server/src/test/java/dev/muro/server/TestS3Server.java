@@ -47,7 +47,8 @@ final class TestS3Server implements AutoCloseable {
       objects.remove(key);
       sendResponse(exchange, 204, new byte[0]);
     } else if (key.isEmpty()) {
-      sendResponse(exchange, 200, formatListing(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
+      sendResponse(
+          exchange, 200, formatListing(exchange.getRequestURI().getQuery()).getBytes(UTF_8));
     } else if (objects.get(key) instanceof byte[] content) {
       sendResponse(exchange, 200, content);
     } else {
@@ -69,10 +70,14 @@ final class TestS3Server implements AutoCloseable {
   }
 
   private static void sendError(HttpExchange exchange, int status, String code) throws IOException {
-    sendResponse(exchange, status, "<Error><Code>%1$s</Code><Message>%1$s</Message></Error>".formatted(code).getBytes(UTF_8));
+    sendResponse(
+        exchange,
+        status,
+        "<Error><Code>%1$s</Code><Message>%1$s</Message></Error>".formatted(code).getBytes(UTF_8));
   }
 
-  private static void sendResponse(HttpExchange exchange, int status, byte[] body) throws IOException {
+  private static void sendResponse(HttpExchange exchange, int status, byte[] body)
+      throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
       if (body.length > 0) {

@@ -30,9 +30,10 @@ public record BackupLocation(String path, Map<String, String> options) {
           "aws_secret_access_key",
           "aws_session_token");
 
-  private static final List<String> CREDENTIAL_OPTIONS = List.of("aws_access_key_id", "aws_secret_access_key", "aws_session_token");
+  private static final List<String> CREDENTIAL_OPTIONS =
+      List.of("aws_access_key_id", "aws_secret_access_key", "aws_session_token");
 
- public static final String S3_PREFIX = "s3://";
+  public static final String S3_PREFIX = "s3://";
   private static final int MIN_KEY_LENGTH = 32;
 
   public BackupLocation {

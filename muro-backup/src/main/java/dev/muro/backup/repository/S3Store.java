@@ -1,7 +1,5 @@
 package dev.muro.backup.repository;
 
-import software.amazon.awssdk.utils.Md5Utils;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -12,6 +10,7 @@ import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
@@ -19,6 +18,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Objects below a prefix of an S3 bucket. */
 final class S3Store implements ObjectStore {
@@ -71,7 +71,9 @@ final class S3Store implements ObjectStore {
                     request ->
                         request
                             .bucket(bucket)
-                            .key(prefix + name).contentMD5(Md5Utils.md5AsBase64(content)).overrideConfiguration(
+                            .key(prefix + name)
+                            .contentMD5(Md5Utils.md5AsBase64(content))
+                            .overrideConfiguration(
                                 options -> options.apiCallAttemptTimeout(UPLOAD_TIMEOUT)),
                     RequestBody.fromBytes(content)));
   }

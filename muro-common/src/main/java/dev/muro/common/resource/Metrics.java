@@ -1,7 +1,8 @@
 package dev.muro.common.resource;
 
-import java.util.function.Supplier;
 import dev.muro.common.SqlState;
+import java.util.function.Supplier;
+
 /** Receives a node's measurements. Thread-safe, and cheap enough for every request. */
 public interface Metrics {
   /** Discards all measurements. */

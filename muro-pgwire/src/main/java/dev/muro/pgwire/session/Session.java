@@ -1,8 +1,8 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.common.resource.Metrics;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.Metrics;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
@@ -40,7 +40,7 @@ public final class Session {
 
   private final StatementCache statementCache;
   private final Engine engine;
- private final Metrics metrics;
+  private final Metrics metrics;
   private final ReadConfirmation readConfirmation;
   private final MessageReader reader;
   private final MessageWriter writer;
@@ -67,7 +67,7 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
- metrics = services.controls().metrics();
+    metrics = services.controls().metrics();
     this.objects = new SessionObjects(engine, reader.getMemory(), this::createLockHolder);
     this.readConfirmation = new ReadConfirmation(engine);
     this.retainedSize = objects::compactStatements;
@@ -317,7 +317,7 @@ public final class Session {
     executor.endStatement();
     executor.getCancellation().reset();
     metrics.countError(reported.getSqlState());
- writer.writeError("ERROR", reported, location);
+    writer.writeError("ERROR", reported, location);
     if (isSimpleQuery) {
       batch.setPosition(batch.getStepCount() - 1);
     } else {

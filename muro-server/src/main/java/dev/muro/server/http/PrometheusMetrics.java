@@ -1,10 +1,9 @@
 package dev.muro.server.http;
 
-import java.util.function.Supplier;
-import dev.muro.common.SqlState;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.IdlePolling;
+import dev.muro.common.SqlState;
 import dev.muro.common.StealClock;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.DurationHistogram;
@@ -39,6 +38,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
@@ -47,7 +47,12 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
       DurationHistogram.BOUNDS_NANOS.stream().mapToDouble(Double::doubleValue).toArray();
 
   /** Their series start at 0, since Prometheus sees no increase in a series' first value. */
-  private static final List<SqlState> ALERTED_ERRORS = List.of(SqlState.CANNOT_CONNECT_NOW, SqlState.STATEMENT_COMPLETION_UNKNOWN, SqlState.INTERNAL_ERROR, SqlState.DATA_CORRUPTED);
+  private static final List<SqlState> ALERTED_ERRORS =
+      List.of(
+          SqlState.CANNOT_CONNECT_NOW,
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          SqlState.INTERNAL_ERROR,
+          SqlState.DATA_CORRUPTED);
 
   private final PrometheusMeterRegistry registry = MetricHelp.createRegistry();
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
@@ -90,8 +95,9 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
       timers.put(timing, registry.timer(formatName(timing)));
     }
     for (Event event : Event.values()) {
-      counters.put(event, registry.counter(formatName(event))); }
- ALERTED_ERRORS.forEach(this::getErrorCounter);
+      counters.put(event, registry.counter(formatName(event)));
+    }
+    ALERTED_ERRORS.forEach(this::getErrorCounter);
   }
 
   @Override
@@ -122,7 +128,8 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     Gauge.builder(name, value).register(registry);
   }
 
-  @Override public DurationHistogram readHistogram(Timing timing) {
+  @Override
+  public DurationHistogram readHistogram(Timing timing) {
     HistogramSnapshot snapshot = requireNonNull(timers.get(timing)).takeSnapshot();
     List<Long> counts = new ArrayList<>();
     long cumulativeCount = 0;

@@ -21,10 +21,24 @@ public final class JobMetrics {
   public JobMetrics(JobService jobs, BackupService backups, Clock clock, Metrics metrics) {
     this.jobs = jobs;
     this.backups = backups;
-    metrics.registerGauge("muro.archive.lag.seconds", () -> RecoveryPoints.computeArchiveLagNanos(records, clock.getWallNanos()) / 1e9);
-    metrics.registerGauge("muro.stalled.jobs", () -> records.stream().filter(job -> !job.state().isFinished() && job.progress().error() != null).count());
-    metrics.registerGauge("muro.job.failure.timestamp.seconds",
-        () -> records.stream().filter(job -> job.state() == JobState.FAILED).mapToLong(JobRecord::finishedAtNanos).max().orElse(0) / 1e9);
+    metrics.registerGauge(
+        "muro.archive.lag.seconds",
+        () -> RecoveryPoints.computeArchiveLagNanos(records, clock.getWallNanos()) / 1e9);
+    metrics.registerGauge(
+        "muro.stalled.jobs",
+        () ->
+            records.stream()
+                .filter(job -> !job.state().isFinished() && job.progress().error() != null)
+                .count());
+    metrics.registerGauge(
+        "muro.job.failure.timestamp.seconds",
+        () ->
+            records.stream()
+                    .filter(job -> job.state() == JobState.FAILED)
+                    .mapToLong(JobRecord::finishedAtNanos)
+                    .max()
+                    .orElse(0)
+                / 1e9);
   }
 
   /** Reads the jobs again. Call it every few seconds. Blocks. */

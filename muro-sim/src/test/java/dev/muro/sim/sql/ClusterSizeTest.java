@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * The control traffic of an idle cluster that is too large for a full mesh and has dead nodes.
- * docs/reference/performance.md has the properties for 1,000 nodes.
+ * journal/measurements-before-0.6.0.md has the properties for 1,000 nodes.
  */
 class ClusterSizeTest {
   private static final int SITE_COUNT = Integer.getInteger("muro.siteCount", 13);
