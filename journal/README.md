@@ -124,6 +124,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Read programs](read-programs.md)
 - [One wide-area trip for a read of several rounds](read-shipping.md)
 - [Resident spans](resident-spans.md)
+- [Resident tails](resident-tails.md)
 - [The session thread, the scheduler and the collector at the peak](session-thread-cost.md)
 - [I/O model of the SQL port](sql-port-io.md)
 - [Hints that follow the rows](stored-hints.md)

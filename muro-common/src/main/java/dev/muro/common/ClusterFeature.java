@@ -6,13 +6,12 @@ package dev.muro.common;
  * protocol version, it deletes these constants, with the code that runs without them.
  */
 public enum ClusterFeature {
-  ;
+  TAILS(10, "reads of a parent's first rows from its tail");
 
   private final int protocolVersion;
   private final String description;
 
   /** Creates a feature of {@code protocolVersion}. An error names it by {@code description}. */
-  @SuppressWarnings("UnusedMethod") // A release starts without constants.
   ClusterFeature(int protocolVersion, String description) {
     this.protocolVersion = protocolVersion;
     this.description = description;

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -128,6 +129,56 @@ class DirectQueryTest {
       }
       assertThat(countDirectQueries() - initialCount).isGreaterThan(100);
     }
+  }
+
+  /** Parent n has up to n notes, with ties and NULLs in both keys. Those of parent 9 are wide. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void firstRowsOfAParentFollowItsWrites(int seed) throws Exception {
+    Random random = new Random(seed);
+    List<String> queries =
+        Stream.of(
+                "body, rank, id FROM notes WHERE parent = ? ORDER BY rank, id LIMIT 5",
+                "body FROM notes WHERE parent = ? ORDER BY rank DESC, id DESC LIMIT 3",
+                "id, parent FROM notes WHERE parent = ? ORDER BY rank DESC, id DESC LIMIT 2 OFFSET 2",
+                "rank FROM notes WHERE parent = ? AND id % 2 = 0 ORDER BY rank DESC, id DESC LIMIT 2",
+                "body, label FROM notes WHERE parent = ? ORDER BY label DESC, rank, id LIMIT 5",
+                "rank FROM notes WHERE parent = ? ORDER BY label, rank DESC, id DESC LIMIT 5",
+                "label, id FROM notes WHERE parent = ? ORDER BY label, rank DESC, id DESC LIMIT 4",
+                "body, rank FROM notes WHERE parent = ? ORDER BY id DESC LIMIT 4")
+            .map("SELECT "::concat)
+            .toList();
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
+      TestCluster.executeSql(
+          admin,
+          "DROP TABLE IF EXISTS notes, parents",
+          "CREATE TABLE parents (id int PRIMARY KEY)",
+          "CREATE TABLE notes (parent int NOT NULL %s, id int, rank numeric, label text, body text, PRIMARY KEY (parent, id))"
+              .formatted(seed % 2 == 0 ? "REFERENCES parents" : ""),
+          "CREATE INDEX ON notes (parent, rank)",
+          "CREATE INDEX ON notes (parent, label DESC, rank)",
+          "INSERT INTO parents SELECT generate_series(0, 11)");
+      for (int step = 0; step < 60; step++) {
+        TestCluster.executeSql(
+            admin,
+            """
+            INSERT INTO notes SELECT p, n, nullif((n * 7 + %1$d) %% 5, 3) * 0.50, nullif('l' || (n + %1$d) %% 4, 'l1'),
+              repeat('b' || %1$d, CASE WHEN p = 9 THEN 600 ELSE 1 END)
+            FROM generate_series(1, 11) p, generate_series(1, p) n WHERE (p + n) %% 3 = %1$d %% 3
+            ON CONFLICT (parent, id) DO UPDATE SET rank = excluded.rank, body = excluded.body
+            """
+                .formatted(random.nextInt(100)),
+            "DELETE FROM notes WHERE (parent + id) % 7 = " + random.nextInt(7));
+        int parent = random.nextInt(12);
+        for (String sql : queries) {
+          assertThat(runQuery(client, step % 2 == 0 ? Route.DIRECT : Route.PROGRAM, sql, parent))
+              .as("%s with %d in step %d", sql, parent, step)
+              .isEqualTo(runQuery(client, Route.OPERATORS, sql, parent));
+        }
+      }
+    }
+    assertThat(readCounter("muro_tail_reads_total")).isGreaterThan(100);
   }
 
   @Test
@@ -312,13 +363,17 @@ class DirectQueryTest {
   }
 
   private static long countDirectQueries() throws Exception {
+    return readCounter("muro_direct_queries_total");
+  }
+
+  private static long readCounter(String name) throws Exception {
     try (InputStream page =
         URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics")
             .toURL()
             .openStream()) {
       return new String(page.readAllBytes(), StandardCharsets.UTF_8)
           .lines()
-          .filter(line -> line.startsWith("muro_direct_queries_total"))
+          .filter(line -> line.startsWith(name))
           .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
           .sum();
     }

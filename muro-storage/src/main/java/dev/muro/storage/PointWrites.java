@@ -100,6 +100,11 @@ public final class PointWrites extends AbstractMap<Bytes, @Nullable Bytes> {
   }
 
   @Override
+  public boolean containsKey(Object key) {
+    return key instanceof Bytes bytes && findIndex(bytes) != ABSENT;
+  }
+
+  @Override
   public Set<Entry<Bytes, @Nullable Bytes>> entrySet() {
     return new AbstractSet<>() {
       @Override

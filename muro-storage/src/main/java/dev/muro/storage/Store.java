@@ -1,7 +1,10 @@
 package dev.muro.storage;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.cache.RowCache;
+import dev.muro.storage.cache.Tail;
+import dev.muro.storage.cache.TailShape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +63,12 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Returns the cache through which this store reads, or null if it has none. */
   default @Nullable RowCache getRowCache() {
     return null;
+  }
+
+  @Override
+  default @Nullable Tail readTail(TailShape shape, Bytes prefix) {
+    RowCache cache = getRowCache();
+    return cache == null ? null : cache.readTail(shape, prefix);
   }
 
   /** See {@link RowCache#createRemoteCache}. */

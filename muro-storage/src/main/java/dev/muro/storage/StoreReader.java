@@ -2,9 +2,10 @@ package dev.muro.storage;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.cache.Tail;
+import dev.muro.storage.cache.TailShape;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads raw store keys, which {@link StoreKeys} builds. User data is read through {@code Mvcc}. */
@@ -22,8 +23,13 @@ public interface StoreReader {
     return values;
   }
 
-  /** Speeds up the point reads of the newest versions of {@code count} user keys that follow. */
-  default void prefetchRows(int count, IntFunction<Bytes> userKeys) {}
+  /**
+   * Returns the tail of the parent whose user key in any key space is {@code prefix}, or null if
+   * the caller must read the rows itself.
+   */
+  default @Nullable Tail readTail(TailShape shape, Bytes prefix) {
+    return null;
+  }
 
   /**
    * Opens an iterator that is positioned before the first entry of {@code range}. Only that of a

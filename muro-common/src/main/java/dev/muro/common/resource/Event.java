@@ -16,6 +16,8 @@ public enum Event {
 
   /** A query was answered at its session, without a transaction or a wait. */
   DIRECT_QUERIES,
+  /** A round of reads took a parent's first rows from its tail. */
+  TAIL_READS,
   /** A mirror had the rows of a round that would otherwise have asked another node. */
   MIRROR_HITS,
 

@@ -5,9 +5,11 @@ import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.RoundReader;
 import dev.muro.txn.api.WorkloadSample;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the keys that the rounds of one statement have read. */
 final class RoundRecorder {
@@ -21,6 +23,25 @@ final class RoundRecorder {
     return rounds;
   }
 
+  /** Returns a reader that records the rounds of {@code source}. */
+  RoundReader observeReader(RoundReader source) {
+    return new RoundReader() {
+      @Override
+      public @Nullable List<ReadResult> readRound(List<ReadRequest> requests) {
+        List<ReadResult> results = source.readRound(requests);
+        if (results != null) {
+          recordRound(requests, results);
+        }
+        return results;
+      }
+
+      @Override
+      public boolean servesTails() {
+        return source.servesTails();
+      }
+    };
+  }
+
   void recordRound(List<ReadRequest> requests, List<ReadResult> results) {
     int recordedCount = Math.min(requests.size(), MAX_REQUEST_COUNT - requestCount);
     requestCount += recordedCount;
@@ -30,7 +51,7 @@ final class RoundRecorder {
     for (int index = 0; index < recordedCount; index++) {
       switch (requests.get(index)) {
         case ReadRequest.Get get -> keys.add(get.key());
-        case ReadRequest.Scan scan -> spans.add(scan.span());
+        case ReadRequest.Scan scan -> spans.addAll(scan.listSpans());
       }
       for (KeyValue row : results.get(index).rows()) {
         byteCount += row.key().length() + row.value().length();

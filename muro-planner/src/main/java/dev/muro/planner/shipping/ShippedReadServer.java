@@ -20,7 +20,6 @@ import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableReader;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.RoundReader;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.types.EvaluationContext;
@@ -186,14 +185,8 @@ public final class ShippedReadServer {
   private static @Nullable ShippedReadResponse tryRunProgram(
       CompiledPlan plan, RoundReader snapshot, KeyHints hints, EvaluationContext evaluation) {
     RoundRecorder recorder = new RoundRecorder();
-    RoundReader recorded =
-        requests -> {
-          List<ReadResult> results = snapshot.readRound(requests);
-          if (results != null) {
-            recorder.recordRound(requests, results);
-          }
-          return results;
-        };
+    RoundReader recorded = recorder.observeReader(snapshot);
+
     try {
       List<@Nullable Object[]> rows =
           plan.program() == null ? null : plan.program().readRows(recorded, hints, evaluation);

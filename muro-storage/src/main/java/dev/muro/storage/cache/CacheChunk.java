@@ -8,6 +8,7 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreView;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of consecutive keys, from the start of a requested range.
@@ -17,45 +18,66 @@ import java.util.List;
  */
 public record CacheChunk(List<PageImage> pages, long remainingBytes) {
   /**
-   * Reads about the first {@code maxBytes} of {@code range}. Each entry has a state that it had
-   * during the call. Blocking.
+   * Reads about the first {@code maxBytes} of {@code range}, or of the tails of its parents if
+   * {@code tailShape} is set. Each entry has a state that it had during the call. Blocking.
    */
-  public static CacheChunk readChunk(Store store, Span range, int maxBytes) {
+  public static CacheChunk readChunk(
+      Store store, Span range, @Nullable TailShape tailShape, int maxBytes) {
     RowCache cache = store.getRowCache();
-    List<PageImage> pages = cache == null ? List.of() : copyResidentPages(cache, range, maxBytes);
+    ResidentSpans spans = null;
+    if (cache != null) {
+      spans = tailShape == null ? cache.getResidentSpans() : cache.findTailSpans(tailShape);
+    }
+    List<PageImage> pages = spans == null ? List.of() : copyResidentPages(spans, range, maxBytes);
     if (pages.isEmpty()) {
       try (StoreView view = store.openScanView()) {
-        pages = readPages(view.openIterator(range, Direction.FORWARD), range, maxBytes);
+        pages =
+            readPages(
+                tailShape == null
+                    ? view.openIterator(range, Direction.FORWARD)
+                    : new TailIterator(view, tailShape, range),
+                range,
+                maxBytes);
       }
     }
     Bytes end = pages.isEmpty() ? range.start() : pages.getLast().range().end();
-    return new CacheChunk(pages, store.estimateSizeBytes(new Span(end, range.end())));
+    Span remainder = new Span(end, range.end());
+    if (tailShape == null) {
+      return new CacheChunk(pages, store.estimateSizeBytes(remainder));
+    }
+    long chunkBytes = pages.stream().mapToLong(page -> page.content().length()).sum();
+    double tailShare =
+        (double) chunkBytes
+            / Math.max(1, estimateRowBytes(store, new Span(range.start(), end), tailShape));
+    return new CacheChunk(
+        pages, (long) (Math.min(1, tailShare) * estimateRowBytes(store, remainder, tailShape)));
+  }
+
+  private static long estimateRowBytes(Store store, Span parentKeys, TailShape shape) {
+    return parentKeys.isEmpty()
+        ? 0
+        : shape.sources().stream()
+            .map(source -> TailShape.translateRange(parentKeys, source.keySpaceId()))
+            .mapToLong(store::estimateSizeBytes)
+            .sum();
   }
 
   /** Stops at the first key that is not resident. A whole page is copied without decoding it. */
-  private static List<PageImage> copyResidentPages(RowCache cache, Span range, int maxBytes) {
+  private static List<PageImage> copyResidentPages(ResidentSpans spans, Span range, int maxBytes) {
     List<PageImage> pages = new ArrayList<>();
-    ResidentSpan span = cache.getResidentSpans().findNearestSpan(range.start());
     Bytes start = range.start();
     for (long byteCount = 0; byteCount < maxBytes && start.compareTo(range.end()) < 0; ) {
-      Page page = span == null ? null : span.findPage(start, /* isExclusive= */ false);
+      Page page = spans.findPage(start);
       if (page == null || page.end.compareTo(start) <= 0) {
         break;
       }
-      Span part = new Span(start, Bytes.min(page.end, range.end()));
       PageImage image = page.tryCopyImage();
-      List<PageImage> images =
-          image != null && image.range().equals(part)
-              ? List.of(image)
-              : readPages(cache.openResidentIterator(part), part, maxBytes);
-      if (images.isEmpty()) {
+      if (image == null) {
         break;
       }
-      for (PageImage added : images) {
-        pages.add(added);
-        byteCount += added.content().length();
-        start = added.range().end();
-      }
+      pages.add(image.selectRange(new Span(start, Bytes.min(page.end, range.end()))));
+      byteCount += pages.getLast().content().length();
+      start = pages.getLast().range().end();
     }
     return pages;
   }

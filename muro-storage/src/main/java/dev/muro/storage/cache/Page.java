@@ -114,18 +114,21 @@ final class Page {
     return Bytes.wrap(copyCell(getEntryCount() + index, 0));
   }
 
-  /** Returns the whole page, or null if it is being changed or was freed. Thread-safe. */
+  /** Returns the whole page, or null if it keeps changing or was freed. Thread-safe. */
   @Nullable PageImage tryCopyImage() {
-    int versionBeforeRead = version;
-    try {
-      byte[] content = new byte[getSizeBytes()];
-      MemorySegment.copy(memory, JAVA_BYTE, address, content, 0, content.length);
-      return isUnchanged(versionBeforeRead)
-          ? new PageImage(new Span(start, end), Bytes.wrap(content))
-          : null;
-    } catch (IndexOutOfBoundsException _) {
-      return null;
+    for (int attempt = 0; attempt < RowCache.MAX_READ_ATTEMPTS; attempt++) {
+      int versionBeforeRead = version;
+      try {
+        byte[] content = new byte[getSizeBytes()];
+        MemorySegment.copy(memory, JAVA_BYTE, address, content, 0, content.length);
+        if (isUnchanged(versionBeforeRead)) {
+          return new PageImage(new Span(start, end), Bytes.wrap(content));
+        }
+      } catch (IndexOutOfBoundsException _) {
+        Thread.onSpinWait();
+      }
     }
+    return null;
   }
 
   private byte[] copyCell(int cellIndex, int targetOffset) {
@@ -182,13 +185,17 @@ final class Page {
     return cellCount + endIndex - firstIndex;
   }
 
+  /** For the writer only. */
+  List<PageImage.Entry> copyEntries() {
+    return IntStream.range(0, getEntryCount())
+        .mapToObj(index -> new PageImage.Entry(copyKey(index), copyValue(index)))
+        .toList();
+  }
+
   /** Returns two images of about equal size. For the writer only, with at least two entries. */
   List<PageImage> encodeHalves() {
     int count = getEntryCount();
-    List<PageImage.Entry> entries =
-        IntStream.range(0, count)
-            .mapToObj(index -> new PageImage.Entry(copyKey(index), copyValue(index)))
-            .toList();
+    List<PageImage.Entry> entries = copyEntries();
     int middle = 1;
     while (middle < count - 1
         && measureEntries(middle) + measureEntries(middle + 1) < getSizeBytes()) {

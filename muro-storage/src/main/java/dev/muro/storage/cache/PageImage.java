@@ -2,6 +2,7 @@ package dev.muro.storage.cache;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -53,5 +54,14 @@ public record PageImage(Span range, Bytes content) {
     }
     offsets.putChar((char) sizeBytes);
     return new PageImage(range, Bytes.wrap(cells.array()));
+  }
+
+  /** Returns the image of {@code part}, which lies in {@link #range}. */
+  PageImage selectRange(Span part) {
+    if (part.equals(range)) {
+      return this;
+    }
+    List<Entry> entries = new Page(MemorySegment.ofArray(content.unwrap()), range).copyEntries();
+    return encode(part, entries.stream().filter(entry -> part.contains(entry.key())).toList());
   }
 }

@@ -5,13 +5,14 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the reads of a {@link RowCache}, hits and misses alike. Thread-safe. */
 public final class ReadSampler {
   private static final int MAX_QUEUED_COUNT = 4096;
 
-  /** A point read of a present key, or the start of a scan. */
-  public record Sample(Bytes key, boolean isScan) {}
+  /** A point read of a present key, the start of a scan, or a tail if it has {@code tailShape}. */
+  public record Sample(Bytes key, boolean isScan, @Nullable TailShape tailShape) {}
 
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedCount = new AtomicInteger();
@@ -25,11 +26,19 @@ public final class ReadSampler {
   }
 
   void recordRead(Bytes key, boolean isScan) {
+    countRead(key, isScan, null);
+  }
+
+  void recordTailRead(Bytes parentKey, TailShape shape) {
+    countRead(parentKey, /* isScan= */ true, shape);
+  }
+
+  private void countRead(Bytes key, boolean isScan, @Nullable TailShape tailShape) {
     if (++readCount >= readsPerSample) {
       readCount = 0;
       if (queuedCount.get() < MAX_QUEUED_COUNT) {
         queuedCount.incrementAndGet();
-        samples.add(new Sample(key, isScan));
+        samples.add(new Sample(key, isScan, tailShape));
       }
     }
   }

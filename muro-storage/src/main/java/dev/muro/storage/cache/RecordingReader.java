@@ -42,8 +42,19 @@ public final class RecordingReader implements StoreReader {
                 RowCache.getKind(direction), prefix, Bytes.wrap(scan.encode(prefix.length()))));
   }
 
+  @Override
+  public @Nullable Tail readTail(TailShape shape, Bytes prefix) {
+    Tail tail = source.readTail(shape, prefix);
+    if (tail != null) {
+      listener.accept(
+          new CacheEntry(
+              RowCache.POINT_KIND, shape.encodeParentKey(prefix), tail.encoded(), shape));
+    }
+    return tail;
+  }
+
   private void recordEntry(int kind, Bytes key, Bytes value) {
-    CacheEntry entry = new CacheEntry(kind, key, value);
+    CacheEntry entry = new CacheEntry(kind, key, value, null);
     if (entry.isCacheable()) {
       listener.accept(entry);
     }

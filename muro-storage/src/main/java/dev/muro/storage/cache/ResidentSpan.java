@@ -19,7 +19,7 @@ public final class ResidentSpan {
   private static final int MAX_SEGMENT_PAGE_COUNT = 256;
 
   /** More writes during the read of one chunk discard that chunk. */
-  private static final int MAX_PENDING_BYTES = 1 << 20;
+  private static final int MAX_PENDING_BYTES = 4 << 20;
 
   /** Pages that one index holds, so that a split copies only that index. */
   private static final class Segment {
@@ -32,7 +32,7 @@ public final class ResidentSpan {
     }
   }
 
-  private record PendingWrite(Bytes key, @Nullable Bytes value) {}
+  private record PendingWrite(Bytes key, PageWrite write) {}
 
   private final Span range;
   private final PageMemory memory;
@@ -118,10 +118,10 @@ public final class ResidentSpan {
   }
 
   /** Records a write to the remainder. */
-  void recordPendingWrite(Bytes key, @Nullable Bytes value) {
+  void recordPendingWrite(Bytes key, int retainedBytes, PageWrite write) {
     if (pendingWrites != null) {
-      pendingWrites.add(new PendingWrite(key, value));
-      pendingBytes += key.length() + (value == null ? 0 : value.length());
+      pendingWrites.add(new PendingWrite(key, write));
+      pendingBytes += retainedBytes;
       pendingWrites = pendingBytes > MAX_PENDING_BYTES ? null : pendingWrites;
     }
   }
@@ -150,7 +150,7 @@ public final class ResidentSpan {
     replacePages(last, pages);
     Bytes end = added.getLast().end;
     for (PendingWrite write : writes) {
-      if (write.key().compareTo(end) < 0 && !tryWrite(write.key(), write.value())) {
+      if (write.key().compareTo(end) < 0 && !tryWrite(write.key(), write.write())) {
         return false;
       }
     }
@@ -160,11 +160,12 @@ public final class ResidentSpan {
 
   /** Applies a write to a key that has a page. Returns false if the span must be removed. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // The cache's lock is held.
-  boolean tryWrite(Bytes key, @Nullable Bytes value) {
+  boolean tryWrite(Bytes key, PageWrite write) {
     Page page = Objects.requireNonNull(findFloorPage(key));
     int previousBytes = page.capacityBytes;
     boolean isWritten =
-        key.length() <= PageImage.MAX_KEY_BYTES && memory.tryWrite(page, key, value);
+        key.length() <= PageImage.MAX_KEY_BYTES
+            && memory.tryWrite(page, key, write.computeValue(page));
     sizeBytes += page.capacityBytes - previousBytes;
     return isWritten && (page.getSizeBytes() <= 2 * PageImage.TARGET_BYTES || trySplitPage(page));
   }

@@ -4,6 +4,9 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreReader;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
@@ -11,9 +14,16 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link ResidentSpan}s of one {@link RowCache}. Thread-safe, and readers never wait. */
+/**
+ * The {@link ResidentSpan}s of the rows of one {@link RowCache}, or of its tails of one shape.
+ * Thread-safe, and readers never wait.
+ */
 public final class ResidentSpans {
+  /** Stands for an absent key, by its identity. */
+  static final Bytes ABSENT = Bytes.of(0);
+
   private final PageMemory pageMemory;
+  private final @Nullable TailShape tailShape;
   private final ReentrantLock lock;
   private final Consumer<Span> evictionListener;
 
@@ -24,7 +34,12 @@ public final class ResidentSpans {
    * {@code evictionListener} gets each range just before it stops being resident, under {@code
    * lock}.
    */
-  ResidentSpans(PageMemory pageMemory, ReentrantLock lock, Consumer<Span> evictionListener) {
+  ResidentSpans(
+      PageMemory pageMemory,
+      ReentrantLock lock,
+      Consumer<Span> evictionListener,
+      @Nullable TailShape tailShape) {
+    this.tailShape = tailShape;
     this.pageMemory = pageMemory;
     this.lock = lock;
     this.evictionListener = evictionListener;
@@ -33,6 +48,78 @@ public final class ResidentSpans {
   /** Returns the only span that may contain {@code key}, or null. */
   @Nullable ResidentSpan findNearestSpan(Bytes key) {
     return spans.findFloorValue(key);
+  }
+
+  /** Returns null if the spans hold rows. */
+  public @Nullable TailShape getTailShape() {
+    return tailShape;
+  }
+
+  boolean isEmpty() {
+    return spans.findFloorValue(Bytes.EMPTY) == null;
+  }
+
+  /** Returns null if {@code key} is not resident. */
+  @Nullable Page findPage(Bytes key) {
+    ResidentSpan span = findNearestSpan(key);
+    return span == null ? null : span.findPage(key, /* isExclusive= */ false);
+  }
+
+  /**
+   * Returns what the page of {@code key} has for it, or else {@code absentValue}. Returns null if
+   * the key is not resident, or if its page keeps changing.
+   */
+  @Nullable Bytes readValue(Bytes key, Bytes absentValue) {
+    for (int attempt = 0; attempt < RowCache.MAX_READ_ATTEMPTS; attempt++) {
+      Page page = findPage(key);
+      if (page == null) {
+        return null;
+      }
+      int version = page.getVersion();
+      Bytes value;
+      try {
+        int index = page.findIndex(key);
+        value = index < 0 ? absentValue : page.copyValue(index);
+      } catch (IndexOutOfBoundsException _) {
+        continue;
+      }
+      if (page.isUnchanged(version)) {
+        return value;
+      }
+      Thread.onSpinWait();
+    }
+    return null;
+  }
+
+  /**
+   * Returns the value of {@code key}, for which {@link #readValue} has returned {@code resident}.
+   */
+  @SuppressWarnings("ReferenceEquality") // Only readValue returns that instance.
+  static @Nullable Bytes resolveValue(Bytes key, @Nullable Bytes resident, StoreReader source) {
+    if (resident == ABSENT) {
+      return null;
+    }
+    return resident == null || resident.isEmpty() ? source.get(key) : resident;
+  }
+
+  /**
+   * Returns a reader of the resident keys and otherwise of {@code source}, which samples nothing.
+   */
+  StoreReader createReader(StoreReader source) {
+    return new StoreReader() {
+      @Override
+      public @Nullable Bytes get(Bytes key) {
+        return resolveValue(key, readValue(key, ABSENT), source);
+      }
+
+      @Override
+      public StoreIterator openIterator(Span range, Direction direction) {
+        ResidentSpan span = findResidentSpan(range);
+        return span == null
+            ? source.openIterator(range, direction)
+            : new ResidentIterator(span, range, direction, source);
+      }
+    };
   }
 
   @Nullable ResidentSpan findResidentSpan(Span range) {
@@ -90,7 +177,8 @@ public final class ResidentSpans {
 
   /** Adds a span without a resident part. {@code range} must not overlap that of another one. */
   public ResidentSpan addSpan(Span range) {
-    ResidentSpan added = new ResidentSpan(range, pageMemory);
+    ResidentSpan added =
+        new ResidentSpan(tailShape == null ? range : tailShape.alignRange(range), pageMemory);
     runLocked(
         () -> {
           List<ResidentSpan> changed = spans.copyValues();
@@ -147,17 +235,21 @@ public final class ResidentSpans {
     spans.copyValues().forEach(this::removeSpan);
   }
 
-  /** Returns whether {@code key} was resident. The caller holds the lock. */
-  boolean applyToSpan(Bytes key, @Nullable Bytes value) {
+  /**
+   * Writes {@code key}, and returns whether it was resident. The caller holds the lock.
+   *
+   * @param retainedBytes the memory that {@code write} holds while it waits for a chunk
+   */
+  boolean applyToSpan(Bytes key, int retainedBytes, PageWrite write) {
     ResidentSpan span = spans.findFloorValue(key);
     if (span == null || !span.getRange().contains(key)) {
       return false;
     }
     if (key.compareTo(span.getResidentEnd()) >= 0) {
-      span.recordPendingWrite(key, value);
+      span.recordPendingWrite(key, retainedBytes, write);
       return false;
     }
-    if (!span.tryWrite(key, value)) {
+    if (!span.tryWrite(key, write)) {
       removeSpan(span);
     }
     return true;

@@ -33,7 +33,6 @@ final class RingTable implements AutoCloseable {
   private static final int VALUE_CAPACITY_OFFSET = VALUE_LENGTH_OFFSET + Short.BYTES;
   private static final int HEADER_BYTES = VALUE_CAPACITY_OFFSET + Short.BYTES;
 
-  private static final int PREFETCHED_LINE_COUNT = 4;
   private static final int MAX_CLEARED_RANGE_COUNT = 512;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -57,9 +56,6 @@ final class RingTable implements AutoCloseable {
 
   private volatile long tail = 1;
   private volatile long bulkChangeCount;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of a prefetch.
-  private long prefetchSum;
 
   private volatile ClearedRanges clearedRanges = ClearedRanges.NONE;
 
@@ -113,33 +109,6 @@ final class RingTable implements AutoCloseable {
   boolean isOld(CacheKey key) {
     long slot = head > capacityBytes / 4 * 3 ? findSlot(key) : -1;
     return slot >= 0 && isOldPosition(getPosition(slot));
-  }
-
-  /**
-   * Loads the buckets of {@code hashes} and then their entries into the processor's cache. These
-   * loads are independent, so their misses overlap, unlike those of consecutive lookups.
-   */
-  void prefetchEntries(long[] hashes) {
-    long sum = 0;
-    for (long hash : hashes) {
-      sum += buckets.get(JAVA_LONG, getBucket(hash));
-    }
-    for (long hash : hashes) {
-      long bucket = getBucket(hash);
-      for (long slot = bucket + Long.BYTES; slot < bucket + BUCKET_BYTES; slot += Long.BYTES) {
-        long content = buckets.get(JAVA_LONG, slot);
-        if ((content ^ hash) >>> POSITION_BITS == 0) {
-          long offset = (content & POSITION_MASK) % capacityBytes;
-          for (int line = 0; line < PREFETCHED_LINE_COUNT; line++) {
-            sum += ring.get(JAVA_BYTE, offset + (long) line * BUCKET_BYTES);
-          }
-          break;
-        }
-      }
-    }
-    if (sum == Long.MIN_VALUE) {
-      prefetchSum = sum;
-    }
   }
 
   boolean contains(CacheKey key) {
@@ -306,10 +275,6 @@ final class RingTable implements AutoCloseable {
   }
 
   private long getBucket(CacheKey key) {
-    return getBucket(key.hash());
-  }
-
-  private long getBucket(long hash) {
-    return hash & (buckets.byteSize() - BUCKET_BYTES);
+    return key.hash() & (buckets.byteSize() - BUCKET_BYTES);
   }
 }

@@ -10,22 +10,19 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the newest versions in memory: all of them in {@link ResidentSpan}s, and elsewhere the
- * results of recent point reads and short prefix scans. Writes update both instead of dropping
- * them, because the rows that tellers read most are also written most.
+ * results of recent point reads and short prefix scans. It holds {@link Tail}s in the same two
+ * ways. Writes update both instead of dropping them, because the rows that tellers read most are
+ * also written most.
  *
  * <p>A write to a resident key skips the results, so a range's results are cleared when it stops
  * being resident, and no scan that overlaps a resident part uses them.
@@ -89,7 +86,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** Added to each kind, so that caches can share a table. */
   private final int kindOffset;
 
-  private final NeighborReader neighbors = new NeighborReader(LENGTH_MASK_COUNT);
+  private final TailCaches tails;
   private final ScanUpdater scanUpdater = new ScanUpdater();
 
   /**
@@ -98,7 +95,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
    */
   private final int[] scanLimits = new int[DIRECTIONS.size() * LENGTH_MASK_COUNT];
 
-  private final AtomicInteger remoteCacheCount = new AtomicInteger();
+  /** The lowest kind that no cache of {@link #table} uses. */
+  private final AtomicInteger nextKind;
 
   /** By the low byte of the key space, whether a written key is cached before it is read. */
   private final boolean[] cachesWrites = new boolean[LENGTH_MASK_COUNT];
@@ -115,7 +113,12 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   /** Creates a cache of {@code store} with this much native memory for results and for spans. */
   private RowCache(StoreReader store, long resultBytes, long residentBytes) {
-    this(store, new RingTable(resultBytes), new PageMemory(residentBytes), new ReentrantLock(), 0);
+    this(
+        store,
+        new RingTable(resultBytes),
+        new PageMemory(residentBytes),
+        new ReentrantLock(),
+        new AtomicInteger());
   }
 
   /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
@@ -129,27 +132,30 @@ public final class RowCache implements StoreReader, AutoCloseable {
       RingTable table,
       PageMemory pageMemory,
       ReentrantLock lock,
-      int kindOffset) {
+      AtomicInteger nextKind) {
     this.pageMemory = pageMemory;
-    spans = new ResidentSpans(pageMemory, lock, table::clearRange);
+    spans = new ResidentSpans(pageMemory, lock, table::clearRange, null);
+    tails =
+        new TailCaches(
+            shape -> new TailCache(shape, pageMemory, table, allocateKinds(nextKind, 1), lock));
     this.store = store;
     this.table = table;
     this.lock = lock;
-    this.kindOffset = kindOffset;
+    this.nextKind = nextKind;
+    kindOffset = allocateKinds(nextKind, KIND_COUNT);
+  }
+
+  private static int allocateKinds(AtomicInteger nextKind, int count) {
+    return nextKind.getAndUpdate(kind -> Math.addExact(kind, count));
   }
 
   /**
    * Returns an empty cache of another node's store, which shares this cache's memory and ends with
-   * {@link ResidentSpans#removeAllSpans} instead of {@link #close}. {@link #putEntry} fills it, and
-   * a miss throws {@link ColdReadException}.
+   * {@link #removeAllSpans} instead of {@link #close}. {@link #putEntry} fills it, and a miss
+   * throws {@link ColdReadException}.
    */
   public RowCache createRemoteCache() {
-    return new RowCache(
-        COLD_STORE,
-        table,
-        pageMemory,
-        lock,
-        Math.multiplyExact(KIND_COUNT, remoteCacheCount.incrementAndGet()));
+    return new RowCache(COLD_STORE, table, pageMemory, lock, nextKind);
   }
 
   @Override
@@ -174,26 +180,10 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private @Nullable Bytes readValue(Bytes key, StoreReader source) {
-    ResidentSpan span = spans.findNearestSpan(key);
-    for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
-      Page page = span == null ? null : span.findPage(key, /* isExclusive= */ false);
-      if (page == null) {
-        return readResult(key, source);
-      }
-      int version = page.getVersion();
-      Bytes value;
-      try {
-        int index = page.findIndex(key);
-        value = index < 0 ? null : page.copyValue(index);
-      } catch (IndexOutOfBoundsException _) {
-        continue;
-      }
-      if (page.isUnchanged(version)) {
-        return value != null && value.isEmpty() ? source.get(key) : value;
-      }
-      Thread.onSpinWait();
-    }
-    return source.get(key);
+    Bytes value = spans.readValue(key, ResidentSpans.ABSENT);
+    return value == null && spans.findPage(key) == null
+        ? readResult(key, source)
+        : ResidentSpans.resolveValue(key, value, source);
   }
 
   private @Nullable Bytes readResult(Bytes key, StoreReader source) {
@@ -242,14 +232,6 @@ public final class RowCache implements StoreReader, AutoCloseable {
         scan -> fillEntry(scanKey, scan.encode(prefix.length()), version));
   }
 
-  /** Opens a forward iterator that is not sampled. */
-  StoreIterator openResidentIterator(Span range) {
-    ResidentSpan span = spans.findResidentSpan(range);
-    return span == null
-        ? store.openIterator(range, Direction.FORWARD)
-        : new ResidentIterator(span, range, Direction.FORWARD, store);
-  }
-
   public ResidentSpans getResidentSpans() {
     return spans;
   }
@@ -267,46 +249,64 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   @Override
-  public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
-    prefetchRows(count, userKeys, store);
+  public @Nullable Tail readTail(TailShape shape, Bytes prefix) {
+    return readTail(shape, prefix, store);
   }
 
-  private void prefetchRows(int count, IntFunction<Bytes> userKeys, StoreReader source) {
-    Bytes first = CACHED_SECTION.start().concat(userKeys.apply(0));
-    if (!isCacheable(first) || spans.isResident(Span.ofKey(first))) {
-      return;
+  private @Nullable Tail readTail(TailShape shape, Bytes prefix, StoreReader source) {
+    Bytes parentKey = shape.encodeParentKey(prefix);
+    Tail resident = tails.findResidentTail(shape, parentKey, sampler);
+    if (resident != null) {
+      return resident;
     }
-    CacheKey[] points = new CacheKey[count];
-    long[] hashes = new long[count];
-    for (int index = 0; index < count; index++) {
-      Bytes key = CACHED_SECTION.start().concat(userKeys.apply(index));
-      points[index] = createKey(POINT_KIND, key, key.length());
-      hashes[index] = points[index].hash();
+    // A scan of resident rows in the order of their keys needs no second copy of them.
+    if (shape.sortColumns().isEmpty()
+        && shape.sources().size() == 1
+        && spans.isResident(Span.ofPrefix(parentKey))) {
+      return null;
     }
-    table.prefetchEntries(hashes);
-    List<CacheKey> misses = new ArrayList<>(Arrays.asList(points));
-    misses.removeIf(point -> !isCacheable(point.bytes()) || table.contains(point));
-    if (misses.size() >= NeighborReader.MIN_KEY_COUNT) {
-      misses.sort(Comparator.comparing(CacheKey::bytes));
-      long[] versions = misses.stream().mapToLong(table::getVersion).toArray();
-      Map<Integer, Bytes> valuesByIndex = new TreeMap<>();
-      neighbors.readKeys(
-          source,
-          getKeySpaceIndex(first),
-          misses.stream().map(CacheKey::bytes).toList(),
-          (value, index) -> valuesByIndex.put(index, value));
-      if (lock.tryLock()) {
-        try {
-          // All checks come first, since an addition changes the version of its whole bucket.
-          valuesByIndex
-              .keySet()
-              .removeIf(index -> table.getVersion(misses.get(index)) != versions[index]);
-          valuesByIndex.forEach((index, value) -> addEntry(misses.get(index), value.unwrap()));
-        } finally {
-          lock.unlock();
-        }
+    TailCache cache = tails.findCache(shape);
+    if (cache == null && lock.tryLock()) {
+      try {
+        cache = tails.findOrAddCache(shape);
+      } finally {
+        lock.unlock();
       }
     }
+    if (cache == null) {
+      return null;
+    }
+    cache.wasRead = true;
+    sampler.recordTailRead(parentKey, shape);
+    return cache.readTail(parentKey, spans.createReader(source));
+  }
+
+  /** Returns the spans of the tails of {@code shape}, or null if it has none. Thread-safe. */
+  @Nullable ResidentSpans findTailSpans(TailShape shape) {
+    TailCache cache = tails.findCache(shape);
+    return cache == null ? null : cache.spans;
+  }
+
+  /** Returns the spans of the tails of {@code shape}, or null if its rows have too many shapes. */
+  public @Nullable ResidentSpans findOrAddTailSpans(TailShape shape) {
+    if (tails.findCache(shape) == null) {
+      changeTable(() -> tails.findOrAddCache(shape));
+    }
+    return findTailSpans(shape);
+  }
+
+  /** Stops updating the shapes that have no span and were not read since the previous call. */
+  public void removeUnusedTails() {
+    changeTable(tails::removeUnusedCaches);
+  }
+
+  /** Frees the spans of rows and of tails. */
+  public void removeAllSpans() {
+    changeTable(
+        () -> {
+          spans.removeAllSpans();
+          tails.removeAllSpans();
+        });
   }
 
   /** Returns a reader of this cache that sends its misses to {@code source}. */
@@ -318,8 +318,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
       }
 
       @Override
-      public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
-        RowCache.this.prefetchRows(count, userKeys, source);
+      public @Nullable Tail readTail(TailShape shape, Bytes prefix) {
+        return RowCache.this.readTail(shape, prefix, source);
       }
 
       @Override
@@ -336,14 +336,25 @@ public final class RowCache implements StoreReader, AutoCloseable {
     changeTable(() -> applyBatch(batch));
   }
 
-  /** Updates a remote cache after its store has written {@code value} to {@code key}. */
-  public void recordWrite(Bytes key, Bytes value) {
-    changeTable(() -> applyWrite(key, value, /* mayAdd= */ true));
+  /** Updates a remote cache after its store has written {@code valuesByKey} in whole batches. */
+  public void recordWrites(Map<Bytes, Bytes> valuesByKey) {
+    changeTable(() -> applyWrites(valuesByKey, /* mayAdd= */ true));
   }
 
   /** Adds {@code entry}, which must match the store as of the last recorded write of its keys. */
   public void putEntry(CacheEntry entry) {
     Bytes key = entry.key();
+    TailShape shape = entry.tailShape();
+    if (shape != null) {
+      changeTable(
+          () -> {
+            TailCache cache = tails.findCache(shape);
+            if (cache != null) {
+              cache.putTail(key, new Tail(entry.value()));
+            }
+          });
+      return;
+    }
     if (entry.kind() != POINT_KIND) {
       registerPrefix(getDirection(entry.kind()), key);
     }
@@ -364,6 +375,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (range.overlaps(CACHED_SECTION)) {
       table.clearRange(range);
       spans.removeOverlappingSpans(range);
+      tails.clearRange(range);
     }
   }
 
@@ -416,7 +428,21 @@ public final class RowCache implements StoreReader, AutoCloseable {
       // Spares a load one miss of the processor's cache per key.
       table.touchAll();
     }
-    batch.getPointWrites().forEach((key, value) -> applyWrite(key, value, mayAdd));
+    applyWrites(batch.getPointWrites(), mayAdd);
+  }
+
+  private void applyWrites(Map<Bytes, ? extends @Nullable Bytes> valuesByKey, boolean mayAdd) {
+    valuesByKey.forEach((key, value) -> applyWrite(key, value, mayAdd));
+    // Last, since a tail is read through the resident rows, and this discards one that is stale.
+    if (!tails.isEmpty()) {
+      Predicate<Bytes> isInBatch = valuesByKey::containsKey;
+      valuesByKey.forEach(
+          (key, value) -> {
+            if (isCacheable(key)) {
+              tails.applyWrite(key, value, isInBatch);
+            }
+          });
+    }
   }
 
   /** Returns whether {@code batch} deletes a range of keys that may be cached. */
@@ -430,7 +456,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private void applyWrite(Bytes key, @Nullable Bytes value, boolean mayAdd) {
-    if (spans.applyToSpan(key, value) || !isCacheable(key)) {
+    if (spans.applyToSpan(key, key.length() + (value == null ? 0 : value.length()), _ -> value)
+        || !isCacheable(key)) {
       return;
     }
     if (mayAdd || hasPointResults[getKeySpaceIndex(key)]) {

@@ -20,6 +20,8 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.cache.RowCache;
+import dev.muro.storage.cache.Tail;
+import dev.muro.storage.cache.TailShape;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -302,6 +304,11 @@ public final class MemoryStore implements Store {
       @Override
       public @Nullable Bytes get(Bytes key) {
         return requireWarm().get(key);
+      }
+
+      @Override
+      public @Nullable Tail readTail(TailShape shape, Bytes prefix) {
+        return requireWarm().readTail(shape, prefix);
       }
 
       @Override

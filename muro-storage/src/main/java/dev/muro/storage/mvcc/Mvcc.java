@@ -54,6 +54,11 @@ public final class Mvcc {
     return VersionChain.decodeValue(versions, MAX_TIMESTAMP);
   }
 
+  /** Returns when the newest version in the stored entry {@code versions} was written. */
+  public static long decodeNewestTimestamp(Bytes versions) {
+    return VersionCodec.decodeTimestamp(versions);
+  }
+
   /** Returns true only if the last write of the stored entry {@code versions} changed few bytes. */
   public static boolean isSmallChange(Bytes versions) {
     return VersionChain.isChain(versions);

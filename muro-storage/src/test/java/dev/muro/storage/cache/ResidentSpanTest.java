@@ -14,6 +14,7 @@ import dev.muro.storage.rocks.RocksStore;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,7 +59,7 @@ final class ResidentSpanTest {
           writeRandomBatch(store, random, maxValueBytes);
           CacheChunk chunk =
               CacheChunk.readChunk(
-                  store, span.getRemainder(), 1 + random.nextInt(200 * maxValueBytes));
+                  store, span.getRemainder(), null, 1 + random.nextInt(200 * maxValueBytes));
           writeRandomBatch(store, random, maxValueBytes);
           cache.getResidentSpans().appendChunk(span, chunk);
         }
@@ -91,8 +92,8 @@ final class ResidentSpanTest {
       RowCache remote = store.createRemoteCache();
       ResidentSpan span = remote.getResidentSpans().addSpan(KEY_SPACE);
       remote.getResidentSpans().beginChunk(span);
-      CacheChunk chunk = CacheChunk.readChunk(store, KEY_SPACE, 1000);
-      remote.recordWrite(createKey(7, 1), Bytes.of(9));
+      CacheChunk chunk = CacheChunk.readChunk(store, KEY_SPACE, null, 1000);
+      remote.recordWrites(Map.of(createKey(7, 1), Bytes.of(9)));
 
       remote.getResidentSpans().appendChunk(span, chunk);
 
@@ -143,7 +144,7 @@ final class ResidentSpanTest {
     ResidentSpan span = cache.getResidentSpans().addSpan(range);
     while (!span.getRemainder().isEmpty()) {
       cache.getResidentSpans().beginChunk(span);
-      CacheChunk chunk = CacheChunk.readChunk(store, span.getRemainder(), chunkBytes);
+      CacheChunk chunk = CacheChunk.readChunk(store, span.getRemainder(), null, chunkBytes);
       assertThat(chunk.pages()).isNotEmpty();
       cache.getResidentSpans().appendChunk(span, chunk);
     }
@@ -182,7 +183,7 @@ final class ResidentSpanTest {
                     cache
                         .getResidentSpans()
                         .appendChunk(
-                            span, CacheChunk.readChunk(store, span.getRemainder(), 20_000));
+                            span, CacheChunk.readChunk(store, span.getRemainder(), null, 20_000));
                   }
                   int suffix = random.nextInt(256);
                   writeValue(

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,23 +93,6 @@ final class RowCacheTest {
       cache.get(createKey(9));
       assertThat(scanPrefix(cache, createKey(5), Direction.REVERSE, 10)).hasSize(20);
       assertThat(storeReadCount).isEqualTo(3);
-    }
-  }
-
-  @Test
-  void neighboringRowsTakeOneSeek() {
-    try (Store store = RocksStore.open(directory);
-        RowCache cache = new RowCache(countReads(store), 1 << 20)) {
-      WriteBatch batch = store.createBatch();
-      IntStream.range(0, 40).forEach(index -> batch.put(createKey(7, index), Bytes.of(index)));
-      store.write(batch);
-
-      cache.prefetchRows(10, index -> createKey(7, 39 - 2 * index).slice(1, 7));
-
-      for (int index = 21; index < 40; index += 2) {
-        assertThat(cache.get(createKey(7, index))).isEqualTo(Bytes.of(index));
-      }
-      assertThat(storeReadCount).isOne();
     }
   }
 

@@ -49,7 +49,10 @@ public final class CompiledSeek {
   private final @Nullable GlobalKeyCheck parentKey;
 
   private final boolean isSupported;
-  private final @Nullable SiblingScan siblingScan;
+
+  /** Null if the seek has no tail. */
+  private final @Nullable SeekTail tail;
+
   private final Part[] parts;
   private final BitSet deferredColumns = new BitSet();
 
@@ -78,11 +81,10 @@ public final class CompiledSeek {
             : null;
     isSupported =
         isHinted == (ownKey != null) && hasHintedParent == (parentKey != null) && canLocateParts();
-    siblingScan = readsParts ? null : SiblingScan.compile(catalog, scan, keyLength, decodedColumns);
+    tail = isPoint ? null : SeekTail.compile(scan, keyLength, isCovering);
     if (!isCovering) {
       deferredColumns.or(scan.projection());
-      deferredColumns.andNot(
-          siblingScan == null ? decodedColumns : SiblingScan.addKeyColumns(scan, decodedColumns));
+      deferredColumns.andNot(decodedColumns);
     }
     parts =
         (readsParts ? table.layout().listGroups(scan.projection()) : List.of(0))
@@ -139,14 +141,6 @@ public final class CompiledSeek {
    */
   public @Nullable List<TableCursor.Match> readRows(
       List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
-    return siblingScan != null && siblingScan.isPromising(ranges, rowLimit)
-        ? siblingScan.readRows(ranges, rowLimit, execution, this)
-        : readIndex(ranges, rowLimit, execution);
-  }
-
-  /** Like {@link #readRows}, always through this seek's own index. */
-  @Nullable List<TableCursor.Match> readIndex(
-      List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
     List<ReadRequest> requests = new ArrayList<>(2 * ranges.size());
     OpenRange[] openRanges = new OpenRange[ranges.size()];
     for (int rangeIndex = 0; rangeIndex < openRanges.length; rangeIndex++) {
@@ -171,7 +165,7 @@ public final class CompiledSeek {
       }
       position += range.hintedKey() != null && ownKey == null ? 1 : 0;
       ReadResult result = results.get(position);
-      if ((result.resumeSpan() != null && result.rows().size() < rowLimit)
+      if ((result.resumeSpan() != null && !result.isTail() && result.rows().size() < rowLimit)
           || matches.size() + result.rows().size() > MAX_ROW_COUNT) {
         execution.markOversized();
         return null;
@@ -225,10 +219,10 @@ public final class CompiledSeek {
               span,
               scan.reverse(),
               Math.clamp(rowLimit, 1, MAX_ROW_COUNT),
-              execution.getMaxReadBytes(),
-              readsEntries() && !readsParts && !isCovering
-                  ? table.id()
-                  : ReadRequest.Scan.NO_ROWS));
+              SeekExecution.MAX_READ_BYTES,
+              readsEntries() && !readsParts && !isCovering ? table.id() : ReadRequest.Scan.NO_ROWS,
+              null,
+              tail == null || !execution.servesTails() ? null : tail.findShape(range, rowLimit)));
     } else if (ownKey != null) {
       appendRowRequests(suffix, 0, requests);
     } else if (readsEntries() || !readsParts) {
@@ -290,7 +284,7 @@ public final class CompiledSeek {
       @Nullable Object[] row =
           isCovering ? scan.decodeIndexEntry(entry) : new Object[table.columns().size()];
       matches.add(new TableCursor.Match(rangeIndex, row));
-      if (!readsEntries()) {
+      if (!readsEntries() || (results.get(position).isTail() && !isCovering)) {
         fillPart(parts[0], entry.value(), row);
         for (int partIndex = 1; partIndex < parts.length; partIndex++) {
           fillPart(parts[partIndex], results.get(position + partIndex).getValue(), row);

@@ -15,7 +15,7 @@ public final class SeekExecution {
 
   private final RoundReader reader;
   private final KeyHints hints;
-  private final int maxReadBytes;
+
   private int readBytes;
   private boolean isOversized;
 
@@ -24,34 +24,12 @@ public final class SeekExecution {
   private @Nullable Bytes verifiedSuffix;
 
   public SeekExecution(RoundReader reader, KeyHints hints) {
-    this(reader, hints, MAX_READ_BYTES);
-  }
-
-  private SeekExecution(RoundReader reader, KeyHints hints, int maxReadBytes) {
     this.reader = reader;
     this.hints = hints;
-    this.maxReadBytes = maxReadBytes;
   }
 
-  /** Returns an execution on the same snapshot whose reads count only if they are accepted. */
-  SeekExecution beginAttempt(int maxAttemptBytes) {
-    SeekExecution attempt = new SeekExecution(reader, hints, maxAttemptBytes);
-    attempt.verifiedKey = verifiedKey;
-    attempt.verifiedSuffix = verifiedSuffix;
-    return attempt;
-  }
-
-  /** Adds the reads of {@code attempt}. Returns false if this execution is then oversized. */
-  boolean acceptAttempt(SeekExecution attempt) {
-    verifiedKey = attempt.verifiedKey;
-    verifiedSuffix = attempt.verifiedSuffix;
-    readBytes += attempt.readBytes;
-    isOversized |= readBytes > maxReadBytes;
-    return !isOversized;
-  }
-
-  int getMaxReadBytes() {
-    return maxReadBytes;
+  boolean servesTails() {
+    return reader.servesTails();
   }
 
   /** Returns whether the execution has given up because of the number or size of its rows. */
@@ -94,7 +72,7 @@ public final class SeekExecution {
         readBytes += valueBytes;
       }
     }
-    isOversized |= readBytes > maxReadBytes;
+    isOversized |= readBytes > MAX_READ_BYTES;
     return isOversized ? null : results;
   }
 

@@ -38,6 +38,11 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
     return false;
   }
 
+  /** See {@link RoundReader#servesTails}. */
+  default boolean servesTails() {
+    return false;
+  }
+
   /** Makes later reads pass the fences up to {@code version}, the catalog at this timestamp. */
   default void raiseSchemaVersion(long version) {}
 

@@ -1,7 +1,10 @@
 package dev.muro.txn.api;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.cache.TailShape;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One point or range read. */
@@ -47,6 +50,9 @@ public sealed interface ReadRequest {
    *     or {@link #NO_ROWS}. A snapshot may fetch those rows in the same round
    * @param filter if not null, the caller ignores the values that {@link ValueTransformer#mayMatch}
    *     rejects, so a change among those does not invalidate the read. They are still returned
+   * @param tail if not null, {@code span} has the keys of one parent, and a snapshot that
+   *     {@linkplain RoundReader#servesTails serves tails} may return that parent's {@linkplain
+   *     ReadResult#isTail tail} instead of the span
    */
   record Scan(
       Span span,
@@ -54,7 +60,8 @@ public sealed interface ReadRequest {
       int maxRows,
       int maxBytes,
       int rowKeySpaceId,
-      @Nullable Bytes filter)
+      @Nullable Bytes filter,
+      @AddedField @Nullable TailShape tail)
       implements ReadRequest {
     public static final int NO_ROWS = 0;
 
@@ -71,6 +78,17 @@ public sealed interface ReadRequest {
       this(span, reverse, maxRows, maxBytes, rowKeySpaceId, null);
     }
 
+    /** Creates a scan without a tail. */
+    public Scan(
+        Span span,
+        boolean reverse,
+        int maxRows,
+        int maxBytes,
+        int rowKeySpaceId,
+        @Nullable Bytes filter) {
+      this(span, reverse, maxRows, maxBytes, rowKeySpaceId, filter, null);
+    }
+
     /** Rejects limits that would allow no progress. */
     public Scan {
       if (maxRows < 1 || maxBytes < 1) {
@@ -82,6 +100,15 @@ public sealed interface ReadRequest {
     /** Returns this scan with its span replaced, typically by a resume span. */
     public Scan withSpan(Span newSpan) {
       return new Scan(newSpan, reverse, maxRows, maxBytes, rowKeySpaceId, filter);
+    }
+
+    public Scan withTail(@Nullable TailShape shape) {
+      return new Scan(span, reverse, maxRows, maxBytes, rowKeySpaceId, filter, shape);
+    }
+
+    /** Returns the span, or all keys on which the {@link #tail} depends. */
+    public List<Span> listSpans() {
+      return tail == null ? List.of(span) : tail.listParentSpans(span.start());
     }
   }
 }

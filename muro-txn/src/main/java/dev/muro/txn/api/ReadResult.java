@@ -1,5 +1,6 @@
 package dev.muro.txn.api;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.List;
@@ -10,10 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows the rows in scan order
  * @param resumeSpan the part of a scan's span that was not read, or null if there is none
+ * @param isTail whether {@code rows} are the {@link ReadRequest.Scan#tail} instead: as many as it
+ *     asks for, or all of the parent's. The resume span is then the scan's whole span
  */
-public record ReadResult(List<KeyValue> rows, @Nullable Span resumeSpan) {
+public record ReadResult(
+    List<KeyValue> rows, @Nullable Span resumeSpan, @AddedField boolean isTail) {
   /** No rows, and nothing left to read. */
   public static final ReadResult EMPTY = new ReadResult(List.of(), null);
+
+  public ReadResult(List<KeyValue> rows, @Nullable Span resumeSpan) {
+    this(rows, resumeSpan, false);
+  }
 
   /** Returns the result of a {@code Get} that found {@code value}, or nothing if it is null. */
   public static ReadResult ofValue(Bytes key, @Nullable Bytes value) {

@@ -9,11 +9,26 @@ import org.jspecify.annotations.Nullable;
 public interface RoundReader {
   /** Returns a reader that waits for each round of {@code snapshot}. */
   static RoundReader of(KvSnapshot snapshot) {
-    return requests -> Futures.await(snapshot.read(requests));
+    return new RoundReader() {
+      @Override
+      public List<ReadResult> readRound(List<ReadRequest> requests) {
+        return Futures.await(snapshot.read(requests));
+      }
+
+      @Override
+      public boolean servesTails() {
+        return snapshot.servesTails();
+      }
+    };
   }
 
   /** Returns a result for each of {@code requests}, or null if this reader cannot serve them. */
   @Nullable List<ReadResult> readRound(List<ReadRequest> requests);
+
+  /** Returns whether a scan may have a {@link ReadRequest.Scan#tail}. */
+  default boolean servesTails() {
+    return false;
+  }
 
   /** Declares that these rounds have answered the statement, so that they count as its workload. */
   default void finishStatement() {}

@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.ClusterFeature;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.RoundReader;
@@ -37,6 +38,11 @@ final class DirectSnapshot implements RoundReader {
     }
     recorder.recordRound(requests, rows.results());
     return rows.results();
+  }
+
+  @Override
+  public boolean servesTails() {
+    return gateway.node().isActive(ClusterFeature.TAILS);
   }
 
   @Override

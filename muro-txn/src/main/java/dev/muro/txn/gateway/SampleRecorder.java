@@ -44,7 +44,7 @@ final class SampleRecorder {
     for (ReadRequest request : thinEvenly(requests)) {
       switch (request) {
         case ReadRequest.Get get -> keys.add(get.key());
-        case ReadRequest.Scan scan -> spans.add(scan.span());
+        case ReadRequest.Scan scan -> spans.addAll(scan.listSpans());
       }
     }
     long byteCount = 0;

@@ -1,6 +1,14 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
+import dev.muro.storage.cache.TailShape;
+import org.jspecify.annotations.Nullable;
 
-/** Tells a standby the {@code weight} that the span around {@code key} has for a failover. */
-public record CacheLoadRequest(Bytes key, double weight) {}
+/**
+ * Tells a standby the {@code weight} that the span around {@code key} has for a failover.
+ *
+ * @param tailShape set for a span of tails
+ */
+public record CacheLoadRequest(
+    Bytes key, double weight, @AddedField @Nullable TailShape tailShape) {}

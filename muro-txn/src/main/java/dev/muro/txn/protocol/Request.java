@@ -1,9 +1,11 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.ReadRequest;
 import java.util.List;
@@ -299,7 +301,8 @@ public sealed interface Request {
       long mirrorId,
       long receivedCount,
       List<ReadRequest> misses,
-      @Nullable Span load)
+      @Nullable Span load,
+      @AddedField @Nullable TailShape loadedTailShape)
       implements Request {}
 
   /** A busy leader tells the follower that would succeed it what to cache. */

@@ -9,7 +9,7 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Store;
 import dev.muro.storage.cache.CacheChunk;
 import dev.muro.storage.cache.RowCache;
-import dev.muro.txn.api.KeyValue;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.MirrorBatch;
 import dev.muro.txn.protocol.Request;
@@ -23,6 +23,7 @@ import dev.muro.txn.server.read.DirectReadPermit;
 import dev.muro.txn.server.read.DirectReads;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,6 +68,7 @@ public final class Mirror implements CacheTarget {
   private long receivedCount;
   private long costNanos;
   private @Nullable Span unsentLoad;
+  private @Nullable TailShape unsentTailShape;
   private @Nullable Consumer<@Nullable CacheChunk> loadCallback;
   private boolean isClosed;
 
@@ -112,7 +114,8 @@ public final class Mirror implements CacheTarget {
     int maxRows = Math.min(scan.maxRows(), RowCache.MAX_SCAN_ENTRY_COUNT);
     return scan.span().end().equals(scan.span().start().prefixEnd())
         ? new ReadRequest.Scan(
-            scan.span(), scan.reverse(), maxRows, scan.maxBytes(), scan.rowKeySpaceId())
+                scan.span(), scan.reverse(), maxRows, scan.maxBytes(), scan.rowKeySpaceId())
+            .withTail(scan.tail())
         : null;
   }
 
@@ -132,8 +135,10 @@ public final class Mirror implements CacheTarget {
   }
 
   @Override
-  public void readChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
+  public void readChunk(
+      Span range, @Nullable TailShape tailShape, Consumer<@Nullable CacheChunk> callback) {
     unsentLoad = range;
+    unsentTailShape = tailShape;
     loadCallback = callback;
   }
 
@@ -183,7 +188,8 @@ public final class Mirror implements CacheTarget {
     long sentNanos = node.getMonotonicNanos();
     node.sendRequest(
         source,
-        new Request.PollMirror(groupId, id, receivedCount, reads, load),
+        new Request.PollMirror(
+            groupId, id, receivedCount, reads, load, load == null ? null : unsentTailShape),
         response -> {
           if (!isClosed && response instanceof Response.Mirrored(MirrorBatch batch)) {
             receivedCount++;
@@ -207,9 +213,9 @@ public final class Mirror implements CacheTarget {
       pendingWritesById.put(write.id(), write);
       pendingKeys.addWrite(write);
     }
-    for (KeyValue version : batch.versions()) {
-      cache.recordWrite(version.key(), version.value());
-    }
+    Map<Bytes, Bytes> versionsByKey = LinkedHashMap.newLinkedHashMap(batch.versions().size());
+    batch.versions().forEach(version -> versionsByKey.put(version.key(), version.value()));
+    cache.recordWrites(versionsByKey);
     scope = batch.scope() == null ? scope : batch.scope();
     renewLease(batch.lease(), sentNanos);
     for (Long writeId : batch.removedWriteIds()) {

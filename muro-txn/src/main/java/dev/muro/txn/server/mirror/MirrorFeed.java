@@ -4,6 +4,7 @@ import dev.muro.common.Cancellable;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Store;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
@@ -66,8 +67,8 @@ final class MirrorFeed {
   private @Nullable Consumer<Response> heldReply;
   private List<ReadRequest> misses = List.of();
 
-  /** The store keys of the last requested chunk, and the result of its read until that is sent. */
-  private Span loadRange = Span.ALL;
+  /** The store keys that the last requested chunk reads, and its result until that is sent. */
+  private List<Span> loadRanges = List.of();
 
   private MirrorBatch.@Nullable Load load;
   private long pollNanos;
@@ -98,9 +99,12 @@ final class MirrorFeed {
     heldReply = reply;
     misses = poll.misses();
     if (poll.load() != null) {
-      loadRange = poll.load();
+      TailShape tailShape = poll.loadedTailShape();
+      loadRanges =
+          tailShape == null ? List.of(poll.load()) : tailShape.listStoreRanges(poll.load());
       loads.readMirrorChunk(
-          loadRange,
+          poll.load(),
+          tailShape,
           chunk -> {
             load = new MirrorBatch.Load(chunk);
             scheduleBatch(0);
@@ -235,11 +239,14 @@ final class MirrorFeed {
   private MirrorBatch.@Nullable Load takeLoad(GroupDescriptor descriptor) {
     MirrorBatch.Load result = load;
     load = null;
-    return result == null
-            || descriptor.spans().stream()
-                .anyMatch(span -> Mvcc.getStoreRanges(span).getFirst().contains(loadRange))
+    return result == null || loadRanges.stream().allMatch(range -> ownsRange(descriptor, range))
         ? result
         : new MirrorBatch.Load(null);
+  }
+
+  private static boolean ownsRange(GroupDescriptor descriptor, Span storeRange) {
+    return descriptor.spans().stream()
+        .anyMatch(span -> Mvcc.getStoreRanges(span).getFirst().contains(storeRange));
   }
 
   void close() {

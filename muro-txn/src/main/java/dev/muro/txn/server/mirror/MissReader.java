@@ -2,6 +2,7 @@ package dev.muro.txn.server.mirror;
 
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.cache.CacheEntry;
 import dev.muro.storage.cache.RecordingReader;
@@ -40,10 +41,13 @@ final class MissReader {
   /** Returns the entries of {@code misses}, and of the rows that their index scans name. */
   List<CacheEntry> readEntries(List<ReadRequest> misses, GroupDescriptor descriptor) {
     List<CacheEntry> entries = new ArrayList<>(0);
-    VersionReader reader =
-        new VersionReader(
-            new RecordingReader(store, entries::add), Mvcc.MAX_TIMESTAMP, MAX_BATCH_BYTES);
+    StoreReader recorder = new RecordingReader(store, entries::add);
+    VersionReader reader = new VersionReader(recorder, Mvcc.MAX_TIMESTAMP, MAX_BATCH_BYTES);
     for (ReadRequest miss : misses) {
+      if (miss instanceof ReadRequest.Scan scan
+          && tryRecordTail(scan, reader, recorder, descriptor)) {
+        continue;
+      }
       Span keySpace = PackedWrites.getKeySpace(KeyRange.ofRead(miss).start());
       if (skipCountsByKeySpace.computeIfPresent(
               keySpace, (_, count) -> count == 0 ? null : count - 1)
@@ -65,5 +69,20 @@ final class MissReader {
       }
     }
     return entries;
+  }
+
+  /** Returns false if the mirror needs the entries of {@code scan} itself. */
+  private static boolean tryRecordTail(
+      ReadRequest.Scan scan,
+      VersionReader reader,
+      StoreReader recorder,
+      GroupDescriptor descriptor) {
+    try {
+      return scan.tail() != null
+          && KeyOwnership.ownsAll(descriptor, KeyRange.ofSpans(scan.listSpans()))
+          && reader.tryReadTail(scan, recorder) != null;
+    } catch (ColdReadException _) {
+      return true;
+    }
   }
 }

@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
-import dev.muro.common.SpanSets;
 import dev.muro.common.StandbyRule;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.BackgroundClass;
@@ -14,8 +13,8 @@ import dev.muro.storage.Store;
 import dev.muro.storage.cache.CacheChunk;
 import dev.muro.storage.cache.ReadSampler;
 import dev.muro.storage.cache.RowCache;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.protocol.CacheLoadRequest;
-import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
@@ -25,7 +24,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -50,6 +48,9 @@ public final class CacheLoads {
 
   /** The CPU time of a read. On a saturated node, its duration is mostly a wait for a core. */
   private static final long READ_NANOS_PER_BYTE = 10;
+
+  /** The same for tails, for which the read passes over many rows. */
+  private static final long TAIL_READ_NANOS_PER_BYTE = 100;
 
   /** A seek in the store costs about this many point reads. */
   private static final int SCAN_WEIGHT = 3;
@@ -95,11 +96,15 @@ public final class CacheLoads {
   /** An eviction frees the limit divided by this, and loads leave twice that for writes. */
   private static final int EVICTION_DIVISOR = 64;
 
-  /** A mirror keeps tombstones for ever, so it reloads a span that writes have doubled by this. */
+  /**
+   * Mirrors and tails keep deleted keys, so they reload a span that writes have doubled by this.
+   */
   private static final long MIN_RELOAD_GROWTH_BYTES = 16 << 10;
 
-  private static final int MAX_CANDIDATE_COUNT = 4096;
   private static final long RETRY_DELAY_NANOS = 3_000 * Timeouts.MILLISECOND;
+
+  private static final long TICKS_PER_TAIL_CLEANUP =
+      60_000 * Timeouts.MILLISECOND / Timeouts.TICK_NANOS;
 
   private final NodeServices node;
   private final Store store;
@@ -107,14 +112,14 @@ public final class CacheLoads {
   private final Map<GroupId, GroupServer> servers;
   private final @Nullable CacheTarget localTarget;
 
-  /** Each target's disjoint candidates, by the start of their user keys. */
-  private final Map<CacheTarget, NavigableMap<Bytes, ResidencyCandidate>> candidatesByTarget =
-      new LinkedHashMap<>();
+  private final Map<CacheTarget, ResidencyCandidates> candidatesByTarget = new LinkedHashMap<>();
 
   private final Set<CacheTarget> loadingTargets = new HashSet<>();
 
   /** The recent weight of the spans that this node leads. */
   private double recentLeaderWeight;
+
+  private long tickCount;
 
   private final class LocalTarget implements CacheTarget {
     @Override
@@ -134,8 +139,9 @@ public final class CacheLoads {
     }
 
     @Override
-    public void readChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
-      readLocalChunk(range, MAX_CHUNK_BYTES, callback);
+    public void readChunk(
+        Span range, @Nullable TailShape tailShape, Consumer<@Nullable CacheChunk> callback) {
+      readLocalChunk(range, tailShape, MAX_CHUNK_BYTES, callback);
     }
   }
 
@@ -158,22 +164,41 @@ public final class CacheLoads {
   /** Starts to sample the reads of the present cache of {@code target}. */
   public void addTarget(CacheTarget target) {
     target.getCache().getSampler().setReadsPerSample(readsPerSample);
-    candidatesByTarget.put(target, new TreeMap<>());
+    candidatesByTarget.put(target, new ResidencyCandidates(target));
   }
 
   /** Frees the spans of the present cache of {@code target}. */
   public void removeTarget(CacheTarget target) {
-    target.getCache().getResidentSpans().removeAllSpans();
+    target.getCache().removeAllSpans();
     candidatesByTarget.remove(target);
   }
 
   /** Reads a chunk for a mirror in the background. The callback gets null after a failure. */
-  public void readMirrorChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
+  public void readMirrorChunk(
+      Span range, @Nullable TailShape tailShape, Consumer<@Nullable CacheChunk> callback) {
+    ResidencyCandidate local =
+        localTarget == null || tailShape == null
+            ? null
+            : getCandidates(localTarget).findCandidate(toUserKey(range.start()), tailShape);
+    if (local != null
+        && local.span.getRemainder().contains(range.start())
+        && node.getMonotonicNanos() < local.lastChunkNanos + RETRY_DELAY_NANOS) {
+      // This node is building the same tails, and can soon copy them.
+      callback.accept(new CacheChunk(List.of(), local.remainingBytes));
+      return;
+    }
     boolean hasBacklog = node.getControls().background().isConstrained();
-    readLocalChunk(range, hasBacklog ? MAX_CHUNK_BYTES : MAX_MIRROR_CHUNK_BYTES, callback);
+    readLocalChunk(
+        range, tailShape, hasBacklog ? MAX_CHUNK_BYTES : MAX_MIRROR_CHUNK_BYTES, callback);
   }
 
-  private void readLocalChunk(Span range, int limitBytes, Consumer<@Nullable CacheChunk> callback) {
+  private void readLocalChunk(
+      Span range,
+      @Nullable TailShape tailShape,
+      int limitBytes,
+      Consumer<@Nullable CacheChunk> callback) {
+    long nanosPerByte = tailShape == null ? READ_NANOS_PER_BYTE : TAIL_READ_NANOS_PER_BYTE;
+
     RowCache cache = store.getRowCache();
     int maxBytes =
         cache == null ? limitBytes : (int) Math.min(limitBytes, computeEvictionBytes(cache));
@@ -184,15 +209,14 @@ public final class CacheLoads {
         store.openScanView(),
         () -> {
           long startNanos = node.getMonotonicNanos();
-          CacheChunk chunk = CacheChunk.readChunk(store, range, maxBytes);
+          CacheChunk chunk = CacheChunk.readChunk(store, range, tailShape, maxBytes);
           return new PacedChunk(
               chunk,
               node.getControls()
                   .background()
                   .chargeWork(
                       BackgroundClass.CACHE_LOADS,
-                      Math.min(
-                          node.getMonotonicNanos() - startNanos, maxBytes * READ_NANOS_PER_BYTE)));
+                      Math.min(node.getMonotonicNanos() - startNanos, maxBytes * nanosPerByte)));
         },
         paced -> {
           if (paced == null) {
@@ -208,7 +232,7 @@ public final class CacheLoads {
     ResidencyCandidate candidate =
         localTarget == null || store.isLoading()
             ? null
-            : findOrAddCandidate(localTarget, request.key());
+            : getCandidates(localTarget).findOrAddCandidate(request.key(), request.tailShape());
     if (candidate != null) {
       candidate.standbyWeight = request.weight();
       continueLoad(candidate.target);
@@ -216,11 +240,15 @@ public final class CacheLoads {
   }
 
   public void runTick() {
+    tickCount++;
     recentLeaderWeight *= RECENT_DECAY_PER_TICK;
     candidatesByTarget.forEach(
         (target, candidates) -> {
-          candidates.values().forEach(this::ageCandidate);
-          candidates.values().removeIf(candidate -> candidate.span.isRemoved());
+          candidates.stream().forEach(this::ageCandidate);
+          candidates.dropRemovedSpans();
+          if (tickCount % TICKS_PER_TAIL_CLEANUP == 0) {
+            target.getCache().removeUnusedTails();
+          }
           target.getCache().getSampler().drainSamples(sample -> countSample(target, sample));
         });
     for (CacheTarget target : List.copyOf(candidatesByTarget.keySet())) {
@@ -243,20 +271,22 @@ public final class CacheLoads {
     boolean isUnused = sizeBytes == 0 && candidate.getWeight() < MIN_RETAINED_WEIGHT;
     if (isUnused) {
       candidate.spans.removeSpan(candidate.span);
-    } else if (!candidate.target.equals(localTarget)
+    } else if ((!candidate.target.equals(localTarget) || candidate.spans.getTailShape() != null)
         && sizeBytes > 2 * candidate.loadedBytes + MIN_RELOAD_GROWTH_BYTES) {
       candidate.evictBytes(sizeBytes);
     }
   }
 
   private void countSample(CacheTarget target, ReadSampler.Sample sample) {
-    // A store key is a section byte and the user key.
-    Bytes key = sample.key().slice(1, sample.key().length());
-    ResidencyCandidate candidate = findOrAddCandidate(target, key);
+    Bytes key = toUserKey(sample.key());
+    TailShape tailShape = sample.tailShape();
+    ResidencyCandidate candidate = getCandidates(target).findOrAddCandidate(key, tailShape);
     if (candidate == null) {
       return;
     }
-    int weight = sample.isScan() ? SCAN_WEIGHT : 1;
+    int weight =
+        (sample.isScan() ? SCAN_WEIGHT : 1)
+            + (tailShape == null || tailShape.sortColumns().isEmpty() ? 0 : tailShape.rowCount());
     candidate.sampleWeight += weight;
     candidate.recentWeight += weight;
     if (!target.equals(localTarget)) {
@@ -267,7 +297,9 @@ public final class CacheLoads {
       recentLeaderWeight += weight;
       if (++candidate.unreportedSampleCount >= SAMPLES_PER_STANDBY_REPORT) {
         candidate.unreportedSampleCount = 0;
-        notifyStandby(route, key, candidate.sampleWeight * computeStandbyFactor());
+        notifyStandby(
+            route,
+            new CacheLoadRequest(key, candidate.sampleWeight * computeStandbyFactor(), tailShape));
       }
     }
   }
@@ -281,33 +313,17 @@ public final class CacheLoads {
         MAX_STANDBY_FACTOR);
   }
 
-  private @Nullable ResidencyCandidate findOrAddCandidate(CacheTarget target, Bytes key) {
-    NavigableMap<Bytes, ResidencyCandidate> candidates =
-        Objects.requireNonNull(candidatesByTarget.get(target));
-    Map.Entry<Bytes, ResidencyCandidate> floor = candidates.floorEntry(key);
-    if (floor != null && floor.getValue().userSpan.contains(key)) {
-      return floor.getValue();
-    }
-    GroupDescriptor group =
-        Span.USER.contains(key) && candidates.size() < MAX_CANDIDATE_COUNT
-            ? target.findGroup(key)
-            : null;
-    Span owned = group == null ? null : SpanSets.findContaining(group.spans(), key);
-    if (owned == null) {
-      return null;
-    }
-    // Candidates outlive splits and merges, so a new one fills only the gap between its neighbors.
-    Span gap =
-        new Span(
-            floor == null ? Span.USER.start() : floor.getValue().userSpan.end(),
-            Objects.requireNonNullElse(candidates.higherKey(key), Span.USER.end()));
-    Span span =
-        Objects.requireNonNull(
-            gap.intersect(Objects.requireNonNull(owned.intersect(PackedWrites.getKeySpace(key)))));
-    return candidates.computeIfAbsent(span.start(), _ -> new ResidencyCandidate(target, span));
+  /** A store key is a section byte and the user key. */
+  private static Bytes toUserKey(Bytes storeKey) {
+    return storeKey.slice(1, storeKey.length());
   }
 
-  private void notifyStandby(GroupRoute route, Bytes key, double weight) {
+  private ResidencyCandidates getCandidates(CacheTarget target) {
+    return Objects.requireNonNull(candidatesByTarget.get(target));
+  }
+
+  private void notifyStandby(GroupRoute route, CacheLoadRequest request) {
+
     Map<NodeId, Long> roundTripNanos = new TreeMap<>();
     for (NodeId voter : route.descriptor().voters()) {
       if (!voter.equals(node.getSelf()) && node.isReachable(voter)) {
@@ -316,20 +332,19 @@ public final class CacheLoads {
     }
     NodeId standby = StandbyRule.chooseStandby(roundTripNanos);
     if (standby != null) {
-      node.sendNotification(
-          standby, new Request.LoadStandbyCache(new CacheLoadRequest(key, weight)));
+      node.sendNotification(standby, new Request.LoadStandbyCache(request));
     }
   }
 
   private void continueLoad(CacheTarget target) {
-    NavigableMap<Bytes, ResidencyCandidate> candidates = candidatesByTarget.get(target);
+    ResidencyCandidates candidates = candidatesByTarget.get(target);
     if (candidates == null || loadingTargets.contains(target)) {
       return;
     }
     RowCache cache = target.getCache();
     long maxBytes =
         cache.getResidentSpans().getResidentLimitBytes() - 2 * computeEvictionBytes(cache);
-    candidates.values().stream()
+    candidates.stream()
         .filter(this::isWorthLoading)
         .max(Comparator.comparingDouble(ResidencyCandidate::getWeightPerByte))
         .filter(best -> evictDownTo(cache, maxBytes, best.getWeightPerByte() / DISPLACEMENT_RATIO))
@@ -358,7 +373,7 @@ public final class CacheLoads {
     while (cache.getResidentSpans().getResidentBytes() > maxBytes) {
       Optional<ResidencyCandidate> victim =
           candidatesByTarget.values().stream()
-              .flatMap(candidates -> candidates.values().stream())
+              .flatMap(ResidencyCandidates::stream)
               .filter(
                   candidate ->
                       candidate.span.getSizeBytes() > 0
@@ -382,6 +397,7 @@ public final class CacheLoads {
     candidate.spans.beginChunk(candidate.span);
     candidate.target.readChunk(
         remainder,
+        candidate.spans.getTailShape(),
         chunk -> {
           loadingTargets.remove(candidate.target);
           if (chunk == null) {
@@ -391,6 +407,8 @@ public final class CacheLoads {
           candidate.appendChunk(chunk);
           if (candidate.span.getRemainder().equals(remainder)) {
             candidate.retryNanos = node.getMonotonicNanos() + RETRY_DELAY_NANOS;
+          } else {
+            candidate.lastChunkNanos = node.getMonotonicNanos();
           }
           continueLoad(candidate.target);
         });

@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.cache.CacheChunk;
 import dev.muro.storage.cache.RowCache;
+import dev.muro.storage.cache.TailShape;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,10 @@ public interface CacheTarget {
   @Nullable GroupDescriptor findGroup(Bytes userKey);
 
   /**
-   * Starts to read the first chunk of the store keys {@code range}. The callback gets null after a
-   * failure, and otherwise runs once the cache has recorded every write that the chunk has.
+   * Starts to read the first chunk of the store keys {@code range}, or of their tails if {@code
+   * tailShape} is set. The callback gets null after a failure, and otherwise runs once the cache
+   * has recorded every write that the chunk has.
    */
-  void readChunk(Span range, Consumer<@Nullable CacheChunk> callback);
+  void readChunk(
+      Span range, @Nullable TailShape tailShape, Consumer<@Nullable CacheChunk> callback);
 }

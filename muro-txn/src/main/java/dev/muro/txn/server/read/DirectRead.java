@@ -1,6 +1,9 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
+import dev.muro.common.resource.Event;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.mvcc.Mvcc;
@@ -9,7 +12,9 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.server.mirror.Mirror;
+import dev.muro.types.IndexValues;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +36,6 @@ public final class DirectRead {
   /** A larger answer would delay other foreground messages. */
   private static final int MAX_PREFETCHED_BYTES = 64 << 10;
 
-  private static final int MIN_OVERLAPPED_READ_COUNT = 4;
-
   private final DirectReads permits;
   private final List<ReadRequest> reads;
   private final long schemaVersion;
@@ -41,6 +44,9 @@ public final class DirectRead {
   private final ReadRequest[] readArray;
 
   private final DirectReads.PermittedSpan[] admitted;
+
+  /** A bit for each scan whose tail is admitted too. */
+  private long tailMask;
 
   /** 0 until it is picked. */
   private long timestamp;
@@ -94,10 +100,29 @@ public final class DirectRead {
       if (admitted[index].permit().getPendingKeys().blocksRead(ranges[index], timestamp)) {
         return false;
       }
+      if (readArray[index] instanceof ReadRequest.Scan scan && admitsTail(scan, admitted[index])) {
+        tailMask |= 1L << index;
+      }
     }
+    return true;
+  }
 
-    if (ranges.length >= MIN_OVERLAPPED_READ_COUNT && ranges[0].end() == null) {
-      admitted[0].permit().getStore().prefetchRows(ranges.length, index -> ranges[index].start());
+  /** The permit of the scan must cover all keys of the tail, since one cache holds it. */
+  private boolean admitsTail(ReadRequest.Scan scan, DirectReads.PermittedSpan scanned) {
+    DirectReadPermit.Terms terms = scan.tail() == null ? null : scanned.findTerms();
+    if (terms == null) {
+      return false;
+    }
+    for (Span span : scan.listSpans()) {
+      if (span.equals(scan.span())) {
+        continue;
+      }
+      KeyRange range = KeyRange.ofSpan(span);
+      if (!KeyOwnership.ownsAll(terms.descriptor(), List.of(range))
+          || terms.fences().findRejection(List.of(range), schemaVersion) != null
+          || scanned.permit().getPendingKeys().blocksRead(range, timestamp)) {
+        return false;
+      }
     }
     return true;
   }
@@ -112,8 +137,16 @@ public final class DirectRead {
     List<ReadResult> newest = new ArrayList<>(readArray.length);
     try {
       for (ReadRequest read : readArray) {
-        StoreReader permitted = admitted[newest.size()].permit().getStore();
-        newest.add(reader.read(read, blockingStore == null ? permitted : blockingStore));
+        StoreReader store =
+            blockingStore == null ? admitted[newest.size()].permit().getStore() : blockingStore;
+        ReadResult tail =
+            (tailMask >>> newest.size() & 1) == 0
+                ? null
+                : reader.tryReadTail((ReadRequest.Scan) read, store);
+        newest.add(tail == null ? reader.read(read, store) : tail);
+        if (tail != null) {
+          permits.countEvent(Event.TAIL_READS);
+        }
       }
     } catch (ColdReadException _) {
       needsDisk = true;
@@ -149,12 +182,13 @@ public final class DirectRead {
     List<ReadRequest> rowReads = new ArrayList<>(0);
     for (int index = 0; results != null && index < reads.size(); index++) {
       if (reads.get(index) instanceof ReadRequest.Scan scan
-          && scan.rowKeySpaceId() > ReadRequest.Scan.NO_ROWS) {
+          && scan.rowKeySpaceId() > ReadRequest.Scan.NO_ROWS
+          && !results.get(index).isTail()) {
         for (KeyValue entry : results.get(index).rows()) {
-          BytesWriter key = new BytesWriter(Integer.BYTES + entry.value().length());
+          Bytes suffix = IndexValues.getSuffix(entry.value());
+          BytesWriter key = new BytesWriter(Integer.BYTES + suffix.length());
           rowReads.add(
-              new ReadRequest.Get(
-                  key.writeInt(scan.rowKeySpaceId()).writeRaw(entry.value()).toBytes()));
+              new ReadRequest.Get(key.writeInt(scan.rowKeySpaceId()).writeRaw(suffix).toBytes()));
         }
       }
     }

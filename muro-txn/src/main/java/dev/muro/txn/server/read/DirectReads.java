@@ -3,6 +3,7 @@ package dev.muro.txn.server.read;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
+import dev.muro.common.resource.Event;
 import dev.muro.storage.Store;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.clock.HybridClock;
@@ -41,6 +42,7 @@ public final class DirectReads {
   private final EventLoop loop;
 
   private final HybridClock clock;
+  private final NodeServices node;
 
   /** The clock was here between two appends, so every write at or below it has been appended. */
   private volatile long reachedTimestamp;
@@ -48,6 +50,7 @@ public final class DirectReads {
   private long lastEpoch;
 
   public DirectReads(NodeServices node, Store store, CacheLoads cacheLoads) {
+    this.node = node;
     clock = node.getClock();
     loop = node.getLoop();
     blockingStore = store;
@@ -128,6 +131,11 @@ public final class DirectReads {
       read.prefetchRows(null);
     }
     return read;
+  }
+
+  /** Thread-safe. */
+  void countEvent(Event event) {
+    node.getControls().metrics().countEvent(event);
   }
 
   long nextEpoch() {

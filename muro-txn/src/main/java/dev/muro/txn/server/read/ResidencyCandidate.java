@@ -6,7 +6,10 @@ import dev.muro.storage.cache.ResidentSpan;
 import dev.muro.storage.cache.ResidentSpans;
 import dev.muro.storage.mvcc.Mvcc;
 
-/** One key space's part of a group in one cache, with the benefit and the cost of its residency. */
+/**
+ * One key space's part of a group in one cache, or its tails of one shape, with the benefit and the
+ * cost of its residency.
+ */
 final class ResidencyCandidate {
   final CacheTarget target;
   final ResidentSpans spans;
@@ -33,10 +36,13 @@ final class ResidencyCandidate {
   /** No chunk is read before this time. */
   long retryNanos = Long.MIN_VALUE;
 
-  ResidencyCandidate(CacheTarget target, Span userSpan) {
+  /** When a chunk last extended the span. */
+  long lastChunkNanos = Long.MIN_VALUE;
+
+  ResidencyCandidate(CacheTarget target, ResidentSpans spans, Span userSpan) {
     this.target = target;
     this.userSpan = userSpan;
-    spans = target.getCache().getResidentSpans();
+    this.spans = spans;
     span = spans.addSpan(Mvcc.getStoreRanges(userSpan).getFirst());
   }
 

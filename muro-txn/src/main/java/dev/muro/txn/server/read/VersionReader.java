@@ -4,6 +4,8 @@ import dev.muro.common.Bytes;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreReader;
+import dev.muro.storage.cache.Tail;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.storage.mvcc.ScanResult;
@@ -80,6 +82,26 @@ public final class VersionReader {
       }
       case ReadRequest.Scan scan -> readSpan(scan, source);
     };
+  }
+
+  /**
+   * Returns the newest versions of the tail of {@code scan}, or null if the scan must be read
+   * instead.
+   */
+  public @Nullable ReadResult tryReadTail(ReadRequest.Scan scan, StoreReader source) {
+    TailShape shape = scan.tail();
+    Tail tail =
+        shape == null || remainingScanBytes <= 0
+            ? null
+            : source.readTail(shape, scan.span().start());
+    if (shape == null || tail == null || tail.isOversized()) {
+      return null;
+    }
+    newestTimestamp = Math.max(newestTimestamp, tail.getTimestamp());
+    remainingScanBytes -= tail.encoded().length();
+    List<KeyValue> rows = new ArrayList<>(shape.rowCount());
+    tail.visitRows(shape, scan.span().start(), (key, value) -> rows.add(new KeyValue(key, value)));
+    return new ReadResult(rows, scan.span(), /* isTail= */ true);
   }
 
   /** Returns the highest timestamp of any version that the reads met, visible or not. */
