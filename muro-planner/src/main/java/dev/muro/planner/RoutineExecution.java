@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import dev.muro.catalog.access.Authorizer;
 
 /**
  * Runs the routines that one execution of a statement calls. Their statements use its snapshot or
@@ -503,14 +504,24 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
       settingsRestorer.run();
       pathRestorer.run();
       return error instanceof ConstraintViolationException violation
-          ? AccessControl.of(caller.getCatalog())
-              .hideUnreadableValues(violation, CurrentRole.getId(createEvaluation(Rows.EMPTY)))
+          ? hideUnreadableValues(violation)
           : error;
     } finally {
       if (savepoint != null) {
         savepoint.release();
       }
     }
+  }
+
+  /** Uses the newest grants, since a REVOKE also holds in an open transaction. */
+  private MuroException hideUnreadableValues(ConstraintViolationException violation) {
+    int roleId = CurrentRole.getId(createEvaluation(Rows.EMPTY));
+    Authorizer authorizer = evaluation.findAttachment(Authorizer.class);
+    Catalog grants =
+        (authorizer == null || roleId == CurrentRole.BOOTSTRAP_ID)
+            ? caller.getCatalog()
+            : authorizer.awaitUnrevokedCatalog();
+    return AccessControl.of(grants).hideUnreadableValues(violation, roleId);
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.muro.catalog.access.AccessControl;
 
 /** The system catalog of one execution of a statement. Its rows are computed at their first use. */
 public final class PostgresCatalog implements CatalogAccess {
@@ -147,7 +148,7 @@ public final class PostgresCatalog implements CatalogAccess {
     // A view can select rows by the answer, so a REVOKE must hold in an open snapshot too.
     Authorizer authorizer = context.findAttachment(Authorizer.class);
     Catalog newest =
-        (authorizer == null || CurrentRole.getId(context) == CurrentRole.BOOTSTRAP_ID)
+        (authorizer == null || isBootstrapUser(arguments.getFirst()))
             ? catalog
             : authorizer.awaitPrivilegeCatalog();
     return new PrivilegeInquiry(
@@ -159,6 +160,19 @@ public final class PostgresCatalog implements CatalogAccess {
             removeHiddenSchemas(path),
             (kind, text) -> findObject(kind, text, path, path))
         .evaluateCall(functionName, arguments);
+  }
+
+  /**
+   * Returns whether the OID or name {@code role} denotes the only role whose rights cannot change.
+   * It does not matter who asks: a SECURITY DEFINER routine asks about its caller.
+   */
+  private boolean isBootstrapUser(Object role) {
+    return role instanceof String name
+        ? AccessControl.of(catalog)
+            .findRole(name, settings)
+            .filter(found -> found.id() == CurrentRole.BOOTSTRAP_ID)
+            .isPresent()
+        : role.equals((long) CurrentRole.BOOTSTRAP_ID);
   }
 
   /** Parses a number, or the name of a built-in type. */
