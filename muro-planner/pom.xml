@@ -28,5 +28,9 @@
       <artifactId>muro-simenv</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-testpg</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TriggerFunctions;
 import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.Authorizer;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
@@ -44,7 +45,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import dev.muro.catalog.access.Authorizer;
 
 /**
  * Runs the routines that one execution of a statement calls. Their statements use its snapshot or

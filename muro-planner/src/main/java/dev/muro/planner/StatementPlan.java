@@ -383,8 +383,11 @@ public final class StatementPlan {
       case PlanNode.RangeScan scan -> addKeySpaces(scan.read(), null, keySpaceIds, columns);
       case PlanNode.IndexSeek seek ->
           addKeySpaces(seek.read(), seek.access(), keySpaceIds, columns);
-      case PlanNode.LookupJoin join ->
-          addKeySpaces(join.read(), join.access(), keySpaceIds, columns);
+      case PlanNode.LookupJoin join -> {
+        join.listLookups()
+            .forEach(lookup -> addKeySpaces(lookup.read(), lookup.access(), keySpaceIds, columns));
+        yield join.read().forUpdate();
+      }
       default -> false;
     };
   }
@@ -408,7 +411,7 @@ public final class StatementPlan {
     }
     if (access != null
         && access.index().requiredEqualityColumns() > 0
-        && !access.keys().getFirst().isEmpty()) {
+        && (access.path() != null || !access.keys().getFirst().isEmpty())) {
       // A seek finds the suffix of its parent through the primary keys of its ancestors.
       for (TableDescriptor ancestor = catalog.findParent(read.table());
           ancestor != null && !ancestor.isKeyedByPrimaryKey();

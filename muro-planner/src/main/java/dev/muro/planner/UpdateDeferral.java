@@ -30,6 +30,7 @@ final class UpdateDeferral {
     IndexAccess access = seek.access();
     if (access.keys().size() != 1
         || access.arrayKeyIndex() >= 0
+        || !access.hasPlainRanges()
         || access.lowerBound() != null
         || access.upperBound() != null) {
       return null;

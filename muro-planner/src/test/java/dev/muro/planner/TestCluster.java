@@ -22,6 +22,7 @@ import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.planner.shipping.ShippedRead;
 import dev.muro.planner.shipping.ShippedReadResponse;
 import dev.muro.planner.shipping.ShippingTransport;
+import dev.muro.planner.statistics.TableSketch;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
@@ -32,6 +33,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowCodec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -159,6 +161,19 @@ final class TestCluster implements AutoCloseable {
 
   void setRowCount(String table, double rowCount) {
     statistics.put(table, new TableStatistics(rowCount, rowCount * 300, List.of()));
+  }
+
+  /** Sets the statistics of every table from all its rows. */
+  void analyzeTables() {
+    for (TableDescriptor table : catalog.tables().values()) {
+      TableSketch sketch = new TableSketch(table.columns().size(), 1024, 0);
+      List<KeyValue> entries = listEntries(table);
+      long storedBytes = 0;
+      for (int index = 0; index < entries.size(); index++) {
+        storedBytes += sketch.addRow(RowCodec.decode(entries.get(index).value()), index % 2 == 0);
+      }
+      statistics.put(table.name(), sketch.summarize(entries.size(), storedBytes, List.of()));
+    }
   }
 
   List<KeyValue> listEntries(TableDescriptor table) {

@@ -245,23 +245,23 @@ class RoleTest extends ClusterTestBase {
   void inquiriesAboutAnotherRoleFollowRevocationsInAnOpenTransaction() throws SQLException {
     executeSql(
         """
-        CREATE ROLE payroll; CREATE ROLE inspector IN ROLE payroll; CREATE SCHEMA staff;
-        CREATE TABLE wages (id int PRIMARY KEY, amount int); CREATE SEQUENCE wage_ids;
+        CREATE ROLE bonus_readers; CREATE ROLE examiner IN ROLE bonus_readers; CREATE SCHEMA personnel;
+        CREATE TABLE bonuses (id int PRIMARY KEY, amount int); CREATE SEQUENCE bonus_ids;
         CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1'; REVOKE ALL ON FUNCTION get_rate FROM PUBLIC;
-        GRANT SELECT ON wages, wage_ids TO payroll; GRANT USAGE ON SCHEMA staff TO payroll;
-        GRANT EXECUTE ON FUNCTION get_rate TO payroll; GRANT CREATE ON DATABASE muro TO payroll;
+        GRANT SELECT ON bonuses, bonus_ids TO bonus_readers; GRANT USAGE ON SCHEMA personnel TO bonus_readers;
+        GRANT EXECUTE ON FUNCTION get_rate TO bonus_readers; GRANT CREATE ON DATABASE muro TO bonus_readers;
         CREATE FUNCTION list_rights(name text) RETURNS text SECURITY DEFINER LANGUAGE sql AS $$
-          SELECT concat(has_table_privilege(name, 'wages', 'select'), has_any_column_privilege(name, 'wages', 'select'),
-            has_column_privilege(name, 'wages', 'amount', 'select'), has_sequence_privilege(name, 'wage_ids', 'select'),
-            has_schema_privilege(name, 'staff', 'usage'), has_function_privilege(name, 'get_rate()', 'execute'),
-            has_database_privilege(name, 'muro', 'create'), pg_has_role(name, 'payroll', 'member'), count(*)) FROM wages $$""");
-    String inquiry = "SELECT list_rights('inspector')";
+          SELECT concat(has_table_privilege(name, 'bonuses', 'select'), has_any_column_privilege(name, 'bonuses', 'select'),
+            has_column_privilege(name, 'bonuses', 'amount', 'select'), has_sequence_privilege(name, 'bonus_ids', 'select'),
+            has_schema_privilege(name, 'personnel', 'usage'), has_function_privilege(name, 'get_rate()', 'execute'),
+            has_database_privilege(name, 'muro', 'create'), pg_has_role(name, 'bonus_readers', 'member'), count(*)) FROM bonuses $$""");
+    String inquiry = "SELECT list_rights('examiner')";
     try (Connection caller = cluster.connect(2);
         Connection superuser = cluster.connect(2)) {
-      assertThat(TestCluster.executeSql(caller, "SET ROLE inspector", "BEGIN READ ONLY", inquiry))
+      assertThat(TestCluster.executeSql(caller, "SET ROLE examiner", "BEGIN READ ONLY", inquiry))
           .containsExactly("tttttttt0");
       assertThat(TestCluster.executeSql(superuser, "BEGIN", inquiry)).containsExactly("tttttttt0");
-      executeSql("REVOKE payroll FROM inspector");
+      executeSql("REVOKE bonus_readers FROM examiner");
       assertThat(TestCluster.executeSql(caller, inquiry)).containsExactly("ffffffff0");
       assertThat(TestCluster.executeSql(superuser, inquiry)).containsExactly("ffffffff0");
     }

@@ -5,6 +5,7 @@ import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Authorizer;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -30,7 +31,6 @@ import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.muro.catalog.access.AccessControl;
 
 /** The system catalog of one execution of a statement. Its rows are computed at their first use. */
 public final class PostgresCatalog implements CatalogAccess {

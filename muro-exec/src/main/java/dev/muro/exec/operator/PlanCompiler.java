@@ -6,7 +6,6 @@ import dev.muro.exec.operator.aggregate.AggregationOperator;
 import dev.muro.exec.operator.aggregate.HeavyKeyCombiner;
 import dev.muro.exec.operator.aggregate.WindowOperator;
 import dev.muro.exec.operator.join.HashJoinOperator;
-import dev.muro.exec.operator.join.JoinMatcher;
 import dev.muro.exec.operator.join.LookupJoinOperator;
 import dev.muro.exec.operator.join.PathJoinOperator;
 import dev.muro.exec.operator.memory.MemoryAccount;
@@ -34,6 +33,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -319,16 +319,8 @@ public final class PlanCompiler {
         rowAtATimeCount == earlierCount
             ? source
             : context -> Rows.mergeBatches(source.createOperator(context));
-    CompiledRead read = new CompiledRead(node.read(), node.access().index(), false);
-    CompiledAccess access = new CompiledAccess(node.access());
-    JoinMatcher.Factory matcher = new JoinMatcher.Factory(node.specification());
-    return context ->
-        new LookupJoinOperator(
-            context.selectReader(node.read()),
-            probe.createOperator(context),
-            read,
-            access,
-            new JoinMatcher(matcher, context.evaluation()));
+    BiFunction<TaskContext, Operator, Operator> join = LookupJoinOperator.compile(node);
+    return context -> join.apply(context.selectReader(node.read()), probe.createOperator(context));
   }
 
   private OperatorFactory compileSort(PlanNode.Sort node) {

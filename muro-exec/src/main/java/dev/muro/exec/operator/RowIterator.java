@@ -36,6 +36,11 @@ public final class RowIterator {
     return true;
   }
 
+  /** Returns whether {@link #hasRow} would return true without reading the input. */
+  public boolean hasBufferedRow() {
+    return position < batch.size();
+  }
+
   /** Returns the current row. {@link #hasRow} must have returned true. */
   public @Nullable Object[] peekRow() {
     return batch.get(position);

@@ -1,10 +1,13 @@
 package dev.muro.exec.plan;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.common.AddedField;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.window.WindowCall;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A physical operator. Expressions refer to input columns by index. A node's identifier is its
@@ -111,10 +114,31 @@ public sealed interface PlanNode {
       JoinSpecification specification)
       implements PlanNode {}
 
-  /** Seeks the build rows of each probe row; {@code access} has expressions over the probe row. */
+  /**
+   * Seeks the build rows of each probe row; {@code access} has expressions over the probe row.
+   *
+   * @param furtherLookups the other branches of an OR. No two lookups find the same pair
+   * @param expectedRows if present, the output is in the order of the probe rows and then of the
+   *     index, and the consumer is likely to read this many rows
+   */
   record LookupJoin(
-      PlanNode probe, TableRead read, IndexAccess access, JoinSpecification specification)
-      implements PlanNode {}
+      PlanNode probe,
+      TableRead read,
+      IndexAccess access,
+      JoinSpecification specification,
+      @AddedField List<Lookup> furtherLookups,
+      @AddedField @Nullable RowLimit expectedRows)
+      implements PlanNode {
+    /** One seek of the build table. All of a join have the same kind and output columns. */
+    public record Lookup(TableRead read, IndexAccess access, JoinSpecification specification) {}
+
+    /** Returns the first lookup and {@code furtherLookups}. */
+    public List<Lookup> listLookups() {
+      return Stream.concat(
+              Stream.of(new Lookup(read, access, specification)), furtherLookups.stream())
+          .toList();
+    }
+  }
 
   /** Outputs the group keys, then one column per call. No call has a filter. */
   record Aggregate(

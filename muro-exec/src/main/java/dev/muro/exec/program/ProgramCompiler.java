@@ -74,6 +74,7 @@ record ProgramCompiler(Catalog catalog) {
       TableRead read, IndexAccess access, boolean reverse, BitSet decoded) {
     boolean hasCheapKeys = streamExpressions(access).allMatch(ProgramCompiler::isCheap);
     if (read.forUpdate()
+        || !access.hasPlainRanges()
         || !hasCheapKeys
         || !isCheap(read.filter())
         || access.keys().size() > CompiledSeek.MAX_ROW_COUNT
@@ -113,7 +114,11 @@ record ProgramCompiler(Catalog catalog) {
             join.access(),
             false,
             pairColumns.get(probeWidth, probeWidth + specification.buildWidth()));
-    if (probe == null || build == null || !isCheap(specification.residual())) {
+    if (probe == null
+        || build == null
+        || !isCheap(specification.residual())
+        || !join.furtherLookups().isEmpty()
+        || join.expectedRows() != null) {
       return null;
     }
     JoinMatcher.Factory matcher = new JoinMatcher.Factory(specification);

@@ -11,6 +11,7 @@ import dev.muro.exec.plan.RowLimit;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
+import dev.muro.table.read.KeyPath;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
@@ -23,8 +24,11 @@ import java.util.stream.IntStream;
 
 /** Plans the ways to read one table: index seeks from the gateway, or a scan at the data. */
 final class AccessPlanner {
-  /** The rows that a scan is priced for in a short plan, which is cached while tables grow. */
-  private static final double MIN_SHORT_SCAN_ROWS = 100_000;
+  /**
+   * The price of locking a row, in seeks. It makes a transaction seek its rows unless they are a
+   * tenth of their table, whereas a scan blocks the writers of all others.
+   */
+  private static final double SEEKS_PER_LOCKED_ROW = 0.125;
 
   private static final double ROWS_PER_ROUND = 2000;
   private static final double RANGES_PER_ROUND = 512;
@@ -41,11 +45,17 @@ final class AccessPlanner {
 
   List<Candidate> planTable(Relation.Table table, BitSet required, Goal goal) {
     Cardinality rows = search.estimator.estimateTable(table);
-    List<IndexMatch> matches = matchIndexes(table, table.predicates(), new BitSet());
+    SeekFinder finder = new SeekFinder(search, table, new BitSet());
+    List<Seek> seeks = finder.listSeeks(table.predicates());
+    List<List<Seek>> unions = finder.listUnions(table.predicates());
+    for (List<Seek> union : unions) {
+      rows = rows.limit(union.stream().mapToDouble(Seek::rowCount).sum());
+    }
     List<IndexMatch> orderedMatches =
-        matches.stream().filter(match -> isOrdered(table, match, goal)).toList();
+        seeks.stream().map(Seek::match).filter(match -> isOrdered(table, match, goal)).toList();
     List<Candidate> candidates = new ArrayList<>();
-    for (IndexMatch match : matches) {
+    for (Seek seek : seeks) {
+      IndexMatch match = seek.match();
       boolean isOrdered = orderedMatches.contains(match);
       boolean isUseful =
           match.index().predicate() != null
@@ -53,12 +63,21 @@ final class AccessPlanner {
               || match.index().kind() == IndexDescriptor.Kind.CLUSTERED;
       // Keys are skewed: sorting all rows of a key is cheap on average, but not for the busiest.
       boolean isDominated =
-          goal.hasLimit()
-              && orderedMatches.stream()
-                  .anyMatch(ordered -> ordered.getConjuncts().containsAll(match.getConjuncts()));
-      if (isOrdered || (isUseful && !isDominated)) {
-        candidates.add(planSeek(table, match, required, goal, rows, isOrdered));
+          finder.isDominated(seek, seeks)
+              || (goal.hasLimit()
+                  && orderedMatches.stream()
+                      .filter(ordered -> ordered.findNeededPath(true) == null)
+                      .anyMatch(
+                          ordered -> ordered.getConjuncts().containsAll(match.getConjuncts())));
+      if (isOrdered) {
+        candidates.add(planSeek(table, finder, seek, required, goal, rows, true));
       }
+      if (isUseful && !isDominated && (!isOrdered || match.findNeededPath(true) != null)) {
+        candidates.add(planSeek(table, finder, seek, required, goal, rows, false));
+      }
+    }
+    for (List<Seek> union : unions) {
+      candidates.add(planUnion(table, finder, union, required, goal, rows));
     }
     if (search.mode == Search.Mode.DISTRIBUTED) {
       Candidate scan = planRangeScan(table, required, rows);
@@ -68,39 +87,34 @@ final class AccessPlanner {
     return search.prune(candidates);
   }
 
-  /** Matches each index with {@code conjuncts}, preferring values from {@code outerVariables}. */
-  List<IndexMatch> matchIndexes(
-      Relation.Table table, List<Expression> conjuncts, BitSet outerVariables) {
-    List<Expression> predicates = table.predicates().stream().map(table::toTableColumns).toList();
-    return table.descriptor().indexes().stream()
-        .filter(index -> index.hasAllRowsOf(predicates))
-        .map(index -> matchIndex(table, index, conjuncts, outerVariables))
-        .filter(match -> !match.index().isInverted() || !match.keys().isEmpty())
-        .toList();
-  }
-
-  private IndexMatch matchIndex(
+  private Candidate planUnion(
       Relation.Table table,
-      IndexDescriptor index,
-      List<Expression> conjuncts,
-      BitSet outerVariables) {
-    List<ColumnCondition> conditions = new ArrayList<>();
-    for (Expression conjunct : conjuncts) {
-      ColumnCondition condition = ColumnCondition.match(conjunct, table, index, outerVariables);
-      if (condition != null) {
-        conditions.add(condition.readsOuterRow() ? 0 : conditions.size(), condition);
-      }
-      ColumnCondition rowBound = RowBounds.matchBound(conjunct, table, outerVariables);
-      if (rowBound != null) {
-        conditions.addFirst(rowBound);
-      }
+      SeekFinder finder,
+      List<Seek> union,
+      BitSet required,
+      Goal goal,
+      Cardinality rows) {
+    if (union.size() == 1) {
+      Seek seek = union.getFirst();
+      return planSeek(
+          table, finder, seek, required, goal, rows, isOrdered(table, seek.match(), goal));
     }
-    TableDescriptor parent = search.catalog.findParent(table.descriptor());
-    // A parent's suffix ascends, whatever the directions of the index's columns.
-    return IndexMatch.of(
-        index,
-        conditions,
-        parent != null && parent.isKeyedByPrimaryKey() && !index.descending().contains(true));
+    List<Candidate> inputs =
+        union.stream()
+            .map(
+                seek ->
+                    planSeek(
+                        table, finder, seek, required, goal, rows.limit(seek.rowCount()), false))
+            .toList();
+    return new Candidate(
+        () -> new PlanNode.UnionAll(inputs.stream().map(Candidate::createNode).toList()),
+        inputs,
+        inputs.getFirst().variables(),
+        rows,
+        Price.ZERO.then(
+            inputs.stream().map(input -> input.price().cost()).reduce(Cost.ZERO, Cost::then)),
+        search.atGateway,
+        () -> "Union All");
   }
 
   static TableRead createRead(
@@ -120,6 +134,7 @@ final class AccessPlanner {
   Cost priceSeeks(
       Relation.Table table,
       IndexMatch match,
+      boolean isOrdered,
       Footprint reader,
       double rangeCount,
       double rowCount,
@@ -127,22 +142,36 @@ final class AccessPlanner {
       BitSet required) {
     IndexDescriptor index = match.index();
     TableDescriptor parent = search.catalog.findParent(table.descriptor());
+    KeyPath path = match.findNeededPath(isOrdered);
     boolean readsParent =
         index.requiredEqualityColumns() > 0
-            && !match.keys().isEmpty()
+            && !match.lacksParentKey()
             && parent != null
             && !parent.isKeyedByPrimaryKey();
     boolean isCovered = index.coversColumns(table.descriptor(), toColumns(table, required));
     boolean readsRows = index.kind() != IndexDescriptor.Kind.CLUSTERED && !isCovered;
     double seekCount = rangeCount * (readsParent ? 2 : 1) + (readsRows ? rowCount : 0);
+    TableDescriptor anchor = path == null ? null : path.anchor();
+    if (anchor != null) {
+      // Each row of the anchor is read, and its children are a range of their own.
+      seekCount +=
+          2
+              * rowCount
+              * search.estimator.getRowCount(anchor)
+              / search.estimator.getRowCount(table.descriptor());
+    }
     double batchCount =
         Math.max(
-            1,
+            path == null ? 1 : rangeCount,
             Math.max(
                     rangeCount / RANGES_PER_ROUND,
                     Math.max(rowCount, probeRowCount / 2) / ROWS_PER_ROUND)
                 / reader.getNodeCount());
-    double roundCount = batchCount * (1 + (readsParent ? 1 : 0) + (readsRows ? 1 : 0));
+    double roundCount =
+        batchCount * (1 + (readsParent || anchor != null ? 1 : 0) + (readsRows ? 1 : 0));
+    if (search.mode == Search.Mode.LOCAL) {
+      seekCount += rowCount * SEEKS_PER_LOCKED_ROW;
+    }
     double bytes =
         rowCount
             * (isCovered
@@ -219,44 +248,38 @@ final class AccessPlanner {
         + (table.forUpdate() ? " for update" : "");
   }
 
-  private static boolean isOrdered(Relation.Table table, IndexMatch match, Goal goal) {
+  private boolean isOrdered(Relation.Table table, IndexMatch match, Goal goal) {
     return !goal.order().isEmpty()
+        && (match.hasSingleKey() || (search.hasExtendedSeeks && goal.hasLimit()))
         && (match.providesOrder(table, goal.order(), false)
             || match.providesOrder(table, goal.order(), true));
   }
 
   private Candidate planSeek(
       Relation.Table table,
-      IndexMatch match,
+      SeekFinder finder,
+      Seek seek,
       BitSet required,
       Goal goal,
       Cardinality rows,
       boolean isOrdered) {
-    List<Expression> narrowing = new ArrayList<>(match.listNarrowingConjuncts());
-    Expression predicate = match.index().predicate();
-    if (predicate != null) {
-      narrowing.add(table.toVariables(predicate));
-    }
-    double readRows = search.estimator.estimateMatches(table, narrowing, new BitSet()).expected();
-    double selectivity = Math.min(1, rows.expected() / readRows);
-    if (search.mode == Search.Mode.SHORT && match.keys().isEmpty()) {
-      readRows *=
-          Math.max(1, MIN_SHORT_SCAN_ROWS / search.estimator.getRowCount(table.descriptor()));
-    }
+    IndexMatch match = seek.match();
+    double selectivity = Math.min(1, rows.expected() / seek.rowCount());
+    double readRows = seek.rowCount() * finder.getGrowthFactor(match);
     boolean stopsEarly = goal.hasLimit() && (isOrdered || goal.order().isEmpty());
     if (stopsEarly) {
       readRows = Math.min(readRows, goal.estimateRowCount() / selectivity);
     }
 
     boolean reverse = isOrdered && !match.providesOrder(table, goal.order(), false);
-    List<Expression> filter = match.removeEnforced(table.predicates());
+    List<Expression> filter = seek.residual();
     List<Integer> outputs = table.getVariables().stream().filter(required::get).boxed().toList();
     Footprint gateway = search.pricer.getGateway();
     return new Candidate(
         () ->
             new PlanNode.IndexSeek(
                 createRead(table, filter, outputs),
-                match.toAccess(reverse, UnaryOperator.identity()),
+                match.toAccess(isOrdered, reverse, UnaryOperator.identity()),
                 stopsEarly ? goal.limit() : RowLimit.NONE,
                 isOrdered),
         List.of(),
@@ -266,6 +289,7 @@ final class AccessPlanner {
             priceSeeks(
                 table,
                 match,
+                isOrdered,
                 gateway,
                 match.getRangeCount(),
                 readRows,

@@ -8,6 +8,7 @@ import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Comparison;
+import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expression.InList;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.IndexTerms;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A conjunct that an index can enforce: a table's column compared with values that are known before
- * the table is read. An IN list is an equality with several {@code values}. For {@code = ANY} the
- * only value is the array.
+ * the table is read. An IN list, or an OR of equalities, is an equality with several {@code
+ * values}. For {@code = ANY} the only value is the array.
  *
  * @param tieBreakers for the bound of a row comparison, the bounds on its further columns
  */
@@ -82,6 +83,9 @@ record ColumnCondition(
   /** {@code columnFinder} returns -1 for an operand that is no key. */
   private static @Nullable ColumnCondition match(
       Expression conjunct, ToIntFunction<Expression> columnFinder, BitSet outerVariables) {
+    if (conjunct instanceof Expression.Or disjunction) {
+      return matchDisjunction(disjunction, columnFinder, outerVariables);
+    }
     List<ColumnCondition> readings = new ArrayList<>(2);
     if (conjunct instanceof Comparison(var operator, var left, var right)) {
       readings.add(
@@ -108,6 +112,55 @@ record ColumnCondition(
       }
     }
     return null;
+  }
+
+  private static @Nullable ColumnCondition matchDisjunction(
+      Expression.Or conjunct, ToIntFunction<Expression> columnFinder, BitSet outerVariables) {
+    List<Expression> values = new ArrayList<>();
+    int columnIndex = -1;
+    for (Expression operand : conjunct.operands()) {
+      ColumnCondition term = match(operand, columnFinder, outerVariables);
+      if (term == null
+          || !term.isKeyList()
+          || term.isArray()
+          || (columnIndex != -1 && term.columnIndex != columnIndex)) {
+        return null;
+      }
+      columnIndex = term.columnIndex;
+      values.addAll(term.values);
+    }
+    return columnIndex == -1
+        ? null
+        : new ColumnCondition(conjunct, columnIndex, ComparisonOperator.EQUAL, values);
+  }
+
+  /** Matches IS NULL as a key, and IS NOT NULL as a lower bound without a value. */
+  static @Nullable ColumnCondition matchNullTest(Expression conjunct, Relation.Table table) {
+    return switch (conjunct) {
+      case Expression.IsNull(var operand) when findColumn(operand, table) != -1 ->
+          new ColumnCondition(
+              conjunct,
+              findColumn(operand, table),
+              ComparisonOperator.IS_NOT_DISTINCT_FROM,
+              List.of(Constant.of(null, operand.type())));
+      case Expression.Not(Expression.IsNull(var operand)) when findColumn(operand, table) != -1 ->
+          new ColumnCondition(
+              conjunct, findColumn(operand, table), ComparisonOperator.GREATER_OR_EQUAL, List.of());
+      default -> null;
+    };
+  }
+
+  ColumnCondition withValues(List<Expression> newValues) {
+    return new ColumnCondition(conjunct, columnIndex, operator, newValues);
+  }
+
+  boolean isNullTest() {
+    return conjunct instanceof Expression.IsNull;
+  }
+
+  /** Returns whether all rows that satisfy it have one value in the column. */
+  boolean hasSingleValue() {
+    return isEquality() || isNullTest();
   }
 
   boolean isKeyList() {

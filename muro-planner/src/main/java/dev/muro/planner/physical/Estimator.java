@@ -39,6 +39,12 @@ final class Estimator {
   private static final double RANGE_SELECTIVITY = 0.25;
   private static final double DEFAULT_SELECTIVITY = 0.5;
 
+  /**
+   * The share of the rows within a bound that a join or a subquery computes. It is optimistic,
+   * since a seek loses a small factor for a wide range, and a scan any factor for a narrow one.
+   */
+  private static final double OUTER_BOUND_SELECTIVITY = 0.02;
+
   /** With fewer matching rows, a sample says less than the histograms do. */
   private static final int MIN_SAMPLE_MATCHES = 16;
 
@@ -268,7 +274,13 @@ final class Estimator {
       case Expression.Or(var operands) ->
           Math.min(1, operands.stream().mapToDouble(this::estimateSelectivity).sum());
       case Expression.Not(var operand) -> Math.max(0.1, 1 - estimateSelectivity(operand));
-      case Expression.IsNull _ -> 0.1;
+      case Expression.IsNull(var operand) -> {
+        ColumnStatistics statistics =
+            operand instanceof ColumnReference column
+                ? columns.findStatistics(column.index())
+                : null;
+        yield statistics == null ? 0.1 : statistics.nullFraction();
+      }
       default -> DEFAULT_SELECTIVITY;
     };
   }
@@ -301,6 +313,8 @@ final class Estimator {
         equalColumns.add(condition.columnIndex());
         keyCount *= condition.estimateValues().size();
         rows = rows.scale(estimateEqualFraction(variable, condition.estimateValues()));
+      } else if (condition != null && isOuterBound(condition)) {
+        rows = rows.filter(OUTER_BOUND_SELECTIVITY);
       } else if (columns.canEvaluateOnSample(conjunct, table)) {
         sampled.add(conjunct);
       } else {
@@ -316,6 +330,15 @@ final class Estimator {
       return rows.limit(keyCount);
     }
     return sampled.isEmpty() ? rows : applySample(table, sampled, rows);
+  }
+
+  private static boolean isOuterBound(ColumnCondition condition) {
+    return (condition.isLowerBound() || condition.isUpperBound())
+        && Expressions.containsNode(
+            condition.values().getFirst(),
+            node ->
+                node instanceof ColumnReference
+                    || (node instanceof Expression.Parameter(int index, _) && index < 0));
   }
 
   private Expression bindParameters(Expression conjunct) {

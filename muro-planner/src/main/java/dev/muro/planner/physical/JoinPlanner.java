@@ -5,9 +5,9 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.JoinKind;
-import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.KeyFilterKind;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.exec.plan.RowLimit;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
 import dev.muro.planner.physical.PlannerOptions.JoinMethod;
@@ -24,12 +24,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Enumerates the methods and sites of one join whose probe and build sides are given. */
@@ -40,14 +38,12 @@ final class JoinPlanner {
   /** A site other than the gateway's is a join site if it has this share of the probe rows. */
   private static final double MIN_JOIN_SITE_SHARE = 0.3;
 
-  private static final double LOOKUP_BATCH_ROWS = 2000;
-
   private final Search search;
   private final JoinInput probeSide;
   private final JoinInput buildSide;
   private final JoinKind kind;
   private final List<Expression> conjuncts;
-  private final BitSet required;
+  private final JoinShape shape;
   private final Cardinality rows;
 
   /** What the inputs must output. */
@@ -60,7 +56,7 @@ final class JoinPlanner {
   private final List<Expression> residual = new ArrayList<>();
 
   private final Map<BitSet, Candidate> senders = new HashMap<>();
-  private @Nullable List<IndexMatch> indexMatches;
+  private @Nullable LookupJoinPlanner lookups;
   private double matchFraction = Double.NaN;
 
   JoinPlanner(
@@ -75,7 +71,7 @@ final class JoinPlanner {
     this.probeSide = probeSide;
     this.buildSide = buildSide;
     this.conjuncts = conjuncts;
-    this.required = required;
+    this.shape = new JoinShape(kind, required);
     this.rows = rows;
     this.inputVariables = Variables.addReferences(required, conjuncts);
     for (Expression conjunct : conjuncts) {
@@ -98,13 +94,13 @@ final class JoinPlanner {
   List<Candidate> planJoin() {
     List<Candidate> candidates = new ArrayList<>();
     Candidate gatheredProbe = gatherBest(probeSide);
-    addLookupJoins(gatheredProbe, candidates);
+    candidates.addAll(planLookupJoins(gatheredProbe, null));
     addExchangedJoins(search.atGateway, candidates);
     for (Candidate probe : probeSide.candidates()) {
       if (!probe.isDistributed()) {
         continue;
       }
-      addLookupJoins(probe, candidates);
+      candidates.addAll(planLookupJoins(probe, null));
       buildSide.candidates().forEach(build -> addPathJoin(probe, build, candidates));
       if (!kind.preservesBuildSide()) {
         candidates.add(
@@ -348,7 +344,7 @@ final class JoinPlanner {
             * buildCopyCount
             / taskCount
             * search.estimator.estimateHeapBytes(build.variables());
-    List<Integer> outputs = selectOutputs(probe, build.variables(), distribution);
+    List<Integer> outputs = shape.selectOutputs(probe, build.variables(), distribution);
     return new Candidate(
         () ->
             new PlanNode.HashJoin(
@@ -356,7 +352,7 @@ final class JoinPlanner {
                 build.createNode(),
                 probe.resolve(probeKeys),
                 build.resolve(buildKeys),
-                createSpecification(probe, build.variables(), residual, outputs)),
+                shape.createSpecification(probe, build.variables(), residual, outputs)),
         List.of(probe, build),
         outputs,
         outputRows,
@@ -366,77 +362,24 @@ final class JoinPlanner {
             .then(distribution.footprint().spreadWork(work))
             .then(search.pricer.priceMemory(taskBytes)),
         distribution,
-        () -> describe(probeKeys.isEmpty() ? "Nested Loop Join" : "Hash Join", conjuncts));
+        () ->
+            shape.describe(
+                search, probeKeys.isEmpty() ? "Nested Loop Join" : "Hash Join", conjuncts));
   }
 
-  private void addLookupJoins(Candidate probe, List<Candidate> candidates) {
+  /** See {@link LookupJoinPlanner#planJoins}. */
+  List<Candidate> planLookupJoins(Candidate probe, @Nullable RowLimit expectedRows) {
     Relation.Table table = buildSide.table();
     if (table == null || kind.preservesBuildSide() || kind == JoinKind.NULL_AWARE_ANTI) {
-      return;
+      return List.of();
     }
-    AccessPlanner access = new AccessPlanner(search);
-    if (indexMatches == null) {
-      List<Expression> all =
-          Stream.concat(conjuncts.stream(), table.predicates().stream()).toList();
-      indexMatches = access.matchIndexes(table, all, probeSide.variables());
+    if (lookups == null) {
+      lookups =
+          new LookupJoinPlanner(search, shape, probeSide.variables(), probeKeys, table, conjuncts);
     }
-    for (IndexMatch match : indexMatches) {
-      if (match.keys().stream().anyMatch(ColumnCondition::readsOuterRow)) {
-        candidates.add(
-            checkForcedChoices(
-                planLookupJoin(probe, table, match, access), JoinMethod.LOOKUP, Reduction.NONE));
-      }
-    }
-  }
-
-  private Candidate planLookupJoin(
-      Candidate probe, Relation.Table table, IndexMatch match, AccessPlanner access) {
-    List<Expression> filter = match.removeEnforced(table.predicates());
-    List<Expression> remaining = match.removeEnforced(conjuncts);
-    BitSet needed = Variables.addReferences(required, remaining);
-    List<Integer> buildVariables =
-        table.getVariables().stream().filter(needed::get).boxed().toList();
-    Distribution distribution = probe.distribution().withoutOrder();
-    List<Integer> outputs = selectOutputs(probe, buildVariables, distribution);
-    // A batch seeks each of its distinct keys once.
-    int batchCount =
-        (int) Math.max(probe.getTaskCount(), probe.rows().expected() / LOOKUP_BATCH_ROWS);
-    double keyCount =
-        search.mode == Search.Mode.SHORT || probeKeys.isEmpty()
-            ? probe.rows().expected()
-            : search.estimator.estimateDistinctKeys(probe.rows().expected(), probeKeys, batchCount);
-    double readRows =
-        keyCount
-            * search
-                .estimator
-                .estimateMatches(table, match.getConjuncts(), probeSide.variables())
-                .expected();
-    return new Candidate(
-        () ->
-            new PlanNode.LookupJoin(
-                probe.createNode(),
-                AccessPlanner.createRead(table, filter, buildVariables),
-                match.toAccess(false, probe::resolve),
-                createSpecification(probe, buildVariables, remaining, outputs)),
-        List.of(probe),
-        outputs,
-        estimateRows(probe, null),
-        probe
-            .price()
-            .then(
-                access.priceSeeks(
-                    table,
-                    match,
-                    distribution.footprint(),
-                    keyCount * match.getRangeCount(),
-                    readRows,
-                    probe.rows().expected(),
-                    Variables.addReferences(needed, filter))),
-        distribution,
-        () ->
-            describe("Lookup Join", remaining)
-                + " into "
-                + access.describeAccess(table, match, filter));
+    return lookups.planJoins(probe, estimateRows(probe, null), expectedRows).stream()
+        .map(join -> checkForcedChoices(join, JoinMethod.LOOKUP, Reduction.NONE))
+        .toList();
   }
 
   /** The child streams and its parent is buffered, unless the kind has no mirror image. */
@@ -514,7 +457,7 @@ final class JoinPlanner {
             .distribution()
             .limitCutDepth(Math.min(buildCutDepth, parent.suffixDepth()))
             .withKeys(orderedKeys, mergePartitionKeys(probe, build));
-    List<Integer> outputs = selectOutputs(probe, build.variables(), distribution);
+    List<Integer> outputs = shape.selectOutputs(probe, build.variables(), distribution);
     Cardinality outputRows = estimateRows(probe, build);
     Cost work =
         search.model.estimateMergeJoin(
@@ -532,7 +475,7 @@ final class JoinPlanner {
                 build.createNode(),
                 probe.getColumn(probeKey),
                 build.getColumn(buildKey),
-                createSpecification(probe, build.variables(), remaining, outputs)),
+                shape.createSpecification(probe, build.variables(), remaining, outputs)),
         List.of(probe, build),
         outputs,
         outputRows,
@@ -542,7 +485,7 @@ final class JoinPlanner {
             .then(distribution.footprint().spreadWork(work))
             .then(remoteReads),
         distribution,
-        () -> describe("Path Join", conjuncts));
+        () -> shape.describe(search, "Path Join", conjuncts));
   }
 
   /** A side that the join pads with NULL no longer has all equal values in one task. */
@@ -555,40 +498,5 @@ final class JoinPlanner {
       keys.addAll(build.distribution().partitionKeys());
     }
     return keys;
-  }
-
-  private List<Integer> selectOutputs(
-      Candidate probe, List<Integer> buildVariables, Distribution distribution) {
-    List<Integer> available = new ArrayList<>();
-    if (kind.outputsPairs() || !kind.preservesBuildSide()) {
-      available.addAll(probe.variables());
-    }
-    if (kind.outputsPairs() || kind.preservesBuildSide()) {
-      available.addAll(buildVariables);
-    }
-    return Search.selectOutputs(available, required, distribution);
-  }
-
-  private JoinSpecification createSpecification(
-      Candidate probe,
-      List<Integer> buildVariables,
-      List<Expression> condition,
-      List<Integer> outputs) {
-    List<Integer> pair =
-        Stream.concat(probe.variables().stream(), buildVariables.stream()).toList();
-    return new JoinSpecification(
-        kind,
-        probe.variables().size(),
-        buildVariables.size(),
-        Candidate.resolve(Expressions.combineConjuncts(condition), pair),
-        outputs.stream().map(pair::indexOf).toList());
-  }
-
-  private String describe(String method, List<Expression> condition) {
-    return method
-        + (kind == JoinKind.INNER
-            ? ""
-            : " (" + kind.name().toLowerCase(Locale.ROOT).replace('_', ' ') + ")")
-        + (condition.isEmpty() ? "" : " on " + search.variables.format(condition, " AND "));
   }
 }

@@ -192,7 +192,11 @@ public final class PhysicalPlanner {
         case PlanNode.IndexSeek seek ->
             accesses.add(describeSeek(seek.read(), seek.access(), operator.rowCount()));
         case PlanNode.LookupJoin join ->
-            accesses.add(describeSeek(join.read(), join.access(), operator.rowCount()));
+            join.listLookups()
+                .forEach(
+                    lookup ->
+                        accesses.add(
+                            describeSeek(lookup.read(), lookup.access(), operator.rowCount())));
         default -> {}
       }
     }

@@ -2,6 +2,7 @@ package dev.muro.planner.physical;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.cost.CostModel;
@@ -65,6 +66,9 @@ final class Search {
   /** The site that the session forces joins to, if any. */
   final @Nullable SiteId forcedSite;
 
+  /** Whether all nodes can run what {@link ClusterFeature#EXTENDED_SEEKS} adds to a plan. */
+  final boolean hasExtendedSeeks;
+
   private final Objective objective;
   private final PlanningEnvironment environment;
   private double shippedBytes;
@@ -87,6 +91,7 @@ final class Search {
     this.model = pricer.getModel();
     this.atGateway = Distribution.of(Distribution.Kind.GATEWAY, pricer.getGateway(), List.of());
     this.forcedSite = options.findJoinSite(environment.topology());
+    this.hasExtendedSeeks = environment.topology().isActive(ClusterFeature.EXTENDED_SEEKS);
     this.objective =
         mode == Mode.SHORT
             ? Objective.TRANSACTIONAL

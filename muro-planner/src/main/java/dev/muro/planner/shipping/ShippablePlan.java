@@ -67,7 +67,9 @@ public final class ShippablePlan {
           addWithAncestors(catalog, seek.read().table(), tables);
         }
         case PlanNode.LookupJoin join -> {
-          roundCount += countRounds(catalog, join.read().table(), join.access());
+          for (PlanNode.LookupJoin.Lookup lookup : join.listLookups()) {
+            roundCount += countRounds(catalog, join.read().table(), lookup.access());
+          }
           addWithAncestors(catalog, join.read().table(), tables);
         }
         case PlanNode.SystemViewScan _,
@@ -124,6 +126,9 @@ public final class ShippablePlan {
   private static int countRounds(Catalog catalog, TableDescriptor table, IndexAccess access) {
     IndexDescriptor index = access.index();
     int keyLength = access.keys().getFirst().size();
+    if (access.path() != null && access.path().anchor() != null) {
+      return 2;
+    }
     if (index.kind() == IndexDescriptor.Kind.GLOBAL) {
       return index.unique() && keyLength == index.columns().size() ? 1 : 2;
     }

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries of an index whose leading columns equal {@code values} and whose next column lies
- * within the bounds, which are in value order whatever the column's direction. No value is NULL.
+ * within the bounds, which are in value order whatever the column's direction. A NULL value selects
+ * the entries with NULL, and is never part of a whole key.
  */
 public record IndexRange(
     List<Object> values, @Nullable Bound lowerBound, @Nullable Bound upperBound) {

@@ -16,14 +16,16 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads several ranges of one index in parallel rounds. Each range's rows are in index order, but
  * rows of different ranges interleave.
  */
-public final class TableCursor {
+public final class TableCursor implements MatchCursor {
   /** A row of the range at {@code rangeIndex}. Columns outside the projection may be null. */
   public static final class Match {
     private final int rangeIndex;
@@ -99,7 +101,7 @@ public final class TableCursor {
     return keys;
   }
 
-  /** Reads about {@code rowCount} rows, possibly none. Returns null at the end. */
+  @Override
   public @Nullable List<Match> readNext(int rowCount) {
     List<Match> matches = readyMatches;
     readyMatches = new ArrayList<>();
@@ -185,6 +187,17 @@ public final class TableCursor {
   TableCursor enlargeRounds() {
     maxRoundFactor = LARGE_ROUND_FACTOR;
     return this;
+  }
+
+  @Override
+  public void skipRanges(IntPredicate isSkipped) {
+    pending = pending.stream().filter(range -> !isSkipped.test(range.rangeIndex())).toList();
+  }
+
+  /** Returns the least index of a range with unread rows, or {@link Integer#MAX_VALUE}. */
+  int findFirstUnfinishedRange() {
+    return Stream.concat(pending.stream().map(Pending::rangeIndex), entryRanges.stream())
+        .reduce(Integer.MAX_VALUE, Math::min);
   }
 
   /** Returns whether {@link #readNext} would return null. */

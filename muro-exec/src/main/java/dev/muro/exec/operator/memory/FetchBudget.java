@@ -2,6 +2,7 @@ package dev.muro.exec.operator.memory;
 
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.scan.CompiledAccess;
+import dev.muro.table.read.MatchCursor;
 import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
 import java.util.List;
@@ -41,9 +42,9 @@ public final class FetchBudget {
             CompiledAccess.MAX_RANGES_PER_SEEK);
   }
 
-  /** Calls {@link TableCursor#readNext}. Its rows stay accounted for until the next call. */
+  /** Calls {@link MatchCursor#readNext}. Its rows stay accounted for until the next call. */
   public @Nullable List<TableCursor.Match> readNext(
-      TableCursor cursor, int rangeCount, int rowCount) {
+      MatchCursor cursor, int rangeCount, int rowCount) {
     // While memory is short, rows beyond the expected size cost another round.
     long reservedBytes =
         Math.max(

@@ -8,11 +8,12 @@ import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.memory.FetchBudget;
 import dev.muro.table.read.IndexRange;
+import dev.muro.table.read.MatchCursor;
 import dev.muro.table.read.TableCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the ranges of an index. A single range is output in index order if the plan needs that. */
+/** Reads the ranges of an index. They are output in index order if the plan needs that. */
 public final class IndexSeekOperator implements Operator {
   /** Each request beyond the expected rows is this many times larger, since it costs a trip. */
   private static final int GROWTH_FACTOR = 8;
@@ -21,6 +22,7 @@ public final class IndexSeekOperator implements Operator {
 
   private final TaskContext context;
   private final CompiledRead read;
+  private final CompiledAccess access;
   private final List<IndexRange> ranges;
 
   /** Whether the only range is a whole table, all of whose rows are needed in any order. */
@@ -28,7 +30,7 @@ public final class IndexSeekOperator implements Operator {
 
   private int nextRangeIndex;
   private int requestRowCount;
-  private @Nullable TableCursor cursor;
+  private @Nullable MatchCursor cursor;
   private int cursorRangeCount;
   private @Nullable FetchBudget budget;
   private @Nullable MuroException failure;
@@ -42,6 +44,7 @@ public final class IndexSeekOperator implements Operator {
     this.isUnorderedScan = isUnorderedScan;
     this.context = context;
     this.read = read;
+    this.access = access;
     this.ranges = access.evaluateRanges(Rows.EMPTY, context.evaluation());
     this.requestRowCount = Math.clamp(expectedRowCount, 1, MAX_REQUEST_ROWS);
   }
@@ -57,11 +60,8 @@ public final class IndexSeekOperator implements Operator {
         budget = FetchBudget.createIfNeeded(budget, cursorRangeCount, context);
         cursor =
             isUnorderedScan
-                ? context.tableReader().scanUnordered(read.getScan(context.evaluation()))
-                : context
-                    .tableReader()
-                    .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
-        cursor.setFilterSource(() -> read.encodeValidationFilter(context.evaluation()));
+                ? scanTable()
+                : access.openCursor(context, read, ranges.subList(nextRangeIndex, end), false);
         nextRangeIndex = end;
       }
       List<TableCursor.Match> matches =
@@ -77,5 +77,11 @@ public final class IndexSeekOperator implements Operator {
       cursor = null;
     }
     return null;
+  }
+
+  private TableCursor scanTable() {
+    TableCursor table = context.tableReader().scanUnordered(read.getScan(context.evaluation()));
+    table.setFilterSource(() -> read.encodeValidationFilter(context.evaluation()));
+    return table;
   }
 }

@@ -1,0 +1,211 @@
+package dev.muro.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Generates statements that PostgreSQL answers through indexes. A statement's text has a
+ * placeholder such as {@code {account}} for each value, so it can run with literals or parameters.
+ */
+final class IndexedStatementGenerator {
+  /** Account 1 has a fifth of the postings, and one posting in 3,000 has failed. */
+  static final String SCHEMA =
+      """
+      CREATE TABLE customers (id bigint PRIMARY KEY, email text NOT NULL UNIQUE, referrer_id bigint, score bigint NOT NULL);
+      CREATE INDEX ON customers (referrer_id);
+      CREATE TABLE accounts (id bigint PRIMARY KEY, customer_id bigint NOT NULL REFERENCES customers,
+        iban text UNIQUE, score bigint NOT NULL);
+      CREATE INDEX ON accounts (customer_id);
+      CREATE TABLE postings (id bigint PRIMARY KEY, account_id bigint NOT NULL REFERENCES accounts,
+        payee_id bigint NOT NULL, booked_at bigint NOT NULL, settled_at bigint, status text NOT NULL, score bigint NOT NULL);
+      CREATE INDEX ON postings (account_id, booked_at);
+      CREATE INDEX ON postings (payee_id);
+      CREATE INDEX ON postings (booked_at);
+      CREATE INDEX ON postings (settled_at DESC);
+      CREATE INDEX ON postings (status);
+      CREATE TABLE legs (posting_id bigint REFERENCES postings, number bigint, score bigint NOT NULL,
+        PRIMARY KEY (posting_id, number));
+      CREATE TABLE notes (posting_id bigint, number bigint, line bigint, score bigint NOT NULL,
+        PRIMARY KEY (posting_id, number, line), FOREIGN KEY (posting_id, number) REFERENCES legs);
+      CREATE TABLE lines (journal_id bigint, number bigint, score bigint NOT NULL, PRIMARY KEY (journal_id, number));
+      INSERT INTO customers SELECT n, 'c' || n, CASE WHEN n % 500 <> 0 THEN 1 + n * 7 % 3000 END, n % 10 FROM generate_series(1, 3000) n;
+      INSERT INTO accounts SELECT n, 1 + n * 13 % 3000, CASE WHEN n % 900 <> 0 THEN 'XX' || n END, n % 10 FROM generate_series(1, 4000) n;
+      INSERT INTO postings SELECT n, CASE WHEN n % 5 = 0 THEN 1 ELSE 1 + n * 31 % 3999 END, 1 + n * 17 % 4000, n / 2,
+        CASE WHEN n % 2500 <> 0 THEN n + 5 END, CASE WHEN n % 3000 = 7 THEN 'failed' ELSE 'booked' END, n % 10
+        FROM generate_series(1, 15000) n;
+      INSERT INTO legs SELECT 1 + n / 2, n % 2, n % 10 FROM generate_series(0, 11999) n;
+      INSERT INTO notes SELECT 1 + n / 2, n % 2, n % 3, n % 10 FROM generate_series(0, 11999) n;
+      INSERT INTO lines SELECT n / 4, n % 4, n % 10 FROM generate_series(0, 11999) n""";
+
+  /** The tables by their primary keys. */
+  static final Map<String, String> KEYS =
+      new TreeMap<>(
+          Map.of(
+              "customers", "id",
+              "accounts", "id",
+              "postings", "id",
+              "legs", "posting_id, number",
+              "notes", "posting_id, number, line",
+              "lines", "journal_id, number"));
+
+  /** For each table, conditions that select few rows. {@code {near}} follows the previous value. */
+  private static final Map<String, List<String>> CONDITIONS =
+      Map.of(
+          "customers",
+          List.of(
+              "t.id = {customer}",
+              "t.id IN ({customer}, {customer}, {customer})",
+              "t.id BETWEEN {customer} AND {near}",
+              "t.email = {email}",
+              "t.referrer_id = {customer}",
+              "t.referrer_id IS NULL"),
+          "accounts",
+          List.of(
+              "t.id = {account}",
+              "t.id = ANY (ARRAY[{account}, {account}])",
+              "t.iban = {iban}",
+              "t.iban IS NULL",
+              "t.customer_id = {customer}",
+              "t.customer_id BETWEEN {customer} AND {near}"),
+          "postings",
+          List.of(
+              "t.id = {posting}",
+              "t.id >= {posting} AND t.id < {near}",
+              "t.account_id = {account}",
+              "t.account_id BETWEEN {account} AND {near}",
+              "t.account_id = 1 AND t.booked_at BETWEEN {time} AND {near}",
+              "t.account_id = {anyAccount} AND t.booked_at > {lateTime}",
+              "(t.account_id, t.booked_at) IN (({anyAccount}, {time}), ({anyAccount}, {time}))",
+              "t.payee_id = {account}",
+              "t.booked_at BETWEEN {time} AND {near}",
+              "t.settled_at IS NULL",
+              "t.settled_at BETWEEN {posting} AND {near}",
+              "t.status = 'failed'"),
+          "legs",
+          List.of(
+              "t.posting_id = {posting}",
+              "t.posting_id BETWEEN {posting} AND {near}",
+              "t.posting_id > {posting} AND t.posting_id < {near} AND t.number = {number}",
+              "(t.posting_id, t.number) IN (({posting}, {number}), ({posting}, {number}))",
+              "(t.posting_id, t.number) > ({posting}, 0) AND t.posting_id <= {near}"),
+          "notes",
+          List.of(
+              "t.posting_id = {posting}",
+              "t.posting_id IN ({posting}, {posting}) AND t.number > 0",
+              "t.posting_id BETWEEN {posting} AND {near}",
+              "(t.posting_id, t.number, t.line) = ({posting}, {number}, {number})"),
+          "lines",
+          List.of(
+              "t.journal_id = {customer}",
+              "(t.journal_id, t.number) IN (({customer}, {number}), ({customer}, {number}))",
+              "t.journal_id IN ({customer}, {customer}) AND t.number IN ({number}, {number})",
+              "t.journal_id = {customer} AND (t.number = {number} OR t.number > 2)"));
+
+  /** Whole statements. {@code <table>} stands for a condition on that table as {@code t}. */
+  private static final List<String> FORMS =
+      List.of(
+          "SELECT t.id, p.id FROM accounts t JOIN postings p ON p.id = t.id OR p.payee_id = t.id WHERE <accounts>",
+          "SELECT t.id, a.id FROM postings t LEFT JOIN accounts a ON a.id = t.account_id OR a.id = t.payee_id WHERE <postings>",
+          "SELECT t.id, c.id FROM customers t LEFT JOIN customers c ON (c.referrer_id = t.id OR c.id = t.referrer_id) AND c.score < 7 WHERE <customers>",
+          "SELECT t.id FROM accounts t WHERE (<accounts>) AND NOT EXISTS (SELECT FROM postings p WHERE p.id = t.customer_id OR (p.payee_id = t.id AND p.score = 3))",
+          "SELECT t.id, l.* FROM postings t JOIN legs l ON l.posting_id BETWEEN t.id AND t.id + 2 WHERE t.id = {posting}",
+          "UPDATE customers c SET score = c.score + 1 FROM customers t WHERE t.id = {customer} AND (c.id = t.id OR c.referrer_id = t.id)",
+          "SELECT * FROM legs WHERE (posting_id, number) > ({posting}, 0) ORDER BY posting_id, number LIMIT 5",
+          "SELECT * FROM notes WHERE posting_id < {posting} ORDER BY posting_id DESC, number DESC, line DESC LIMIT 5",
+          "SELECT * FROM lines WHERE journal_id IN ({customer}, {customer}) ORDER BY journal_id DESC, number DESC LIMIT 5",
+          "SELECT id FROM postings WHERE settled_at IS NULL ORDER BY id LIMIT 3",
+          "SELECT t.id FROM accounts t WHERE t.id IN (1, {account}) AND EXISTS (SELECT FROM postings p WHERE p.account_id = t.id)");
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
+  private static final Pattern CONDITION = Pattern.compile("<([a-z]+)>");
+
+  private final Random random;
+  private long previousValue;
+
+  IndexedStatementGenerator(Random random) {
+    this.random = random;
+  }
+
+  /** Returns each form once, and {@code count} statements on one table. */
+  List<String> generateStatements(int count) {
+    List<String> statements = new ArrayList<>(FORMS);
+    for (int index = 0; index < count; index++) {
+      String table = pickElement(List.copyOf(KEYS.keySet()));
+      statements.add(
+          pickElement(
+                  List.of(
+                      "SELECT * FROM %1$s t WHERE <%1$s>",
+                      "SELECT * FROM %1$s t WHERE <%1$s> FOR UPDATE",
+                      "SELECT count(*), sum(score) FROM %1$s t WHERE <%1$s>",
+                      "SELECT * FROM %1$s t WHERE <%1$s> ORDER BY score, %2$s LIMIT 7",
+                      "UPDATE %1$s t SET score = (score + 3) %% 10 WHERE <%1$s> RETURNING *",
+                      List.of("notes", "lines").contains(table)
+                          ? "DELETE FROM %1$s t WHERE <%1$s> RETURNING *"
+                          : "SELECT %2$s FROM %1$s t WHERE <%1$s>"))
+              .formatted(table, KEYS.get(table)));
+    }
+    statements.replaceAll(
+        text -> CONDITION.matcher(text).replaceAll(match -> generateCondition(match.group(1), 2)));
+    return statements;
+  }
+
+  /** Returns a value for each placeholder of {@code statement}. */
+  List<Object> drawValues(String statement) {
+    return PLACEHOLDER.matcher(statement).results().map(each -> drawValue(each.group(1))).toList();
+  }
+
+  /** Replaces each placeholder with what {@code formatter} returns for its index and SQL type. */
+  static String fillPlaceholders(String statement, BiFunction<Integer, String, String> formatter) {
+    AtomicInteger index = new AtomicInteger();
+    return PLACEHOLDER
+        .matcher(statement)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    formatter.apply(
+                        index.getAndIncrement(),
+                        match.group(1).matches("email|iban|status") ? "text" : "bigint")));
+  }
+
+  private String generateCondition(String table, int depth) {
+    return switch (depth == 0 ? 0 : random.nextInt(5)) {
+      case 0, 1 -> pickElement(CONDITIONS.get(table));
+      case 2 -> "(" + generateCondition(table, depth - 1) + ") AND t.score <> {number}";
+      default ->
+          Stream.generate(() -> generateCondition(table, depth - 1))
+              .limit(random.nextInt(2, 4))
+              .collect(Collectors.joining(" OR ", "(", ")"));
+    };
+  }
+
+  private Object drawValue(String kind) {
+    return switch (kind) {
+      case "email" -> "c" + random.nextInt(3100);
+      case "iban" -> "XX" + random.nextInt(2, 4100);
+      case "status" -> pickElement(List.of("failed", "booked", "absent"));
+      case "near" -> previousValue + random.nextInt(6);
+      case "same" -> previousValue;
+      case "number" -> random.nextLong(3);
+      case "anyAccount" -> random.nextBoolean() ? 1L : drawValue("account");
+      case "account" -> previousValue = random.nextLong(2, 4100);
+      case "customer" -> previousValue = random.nextLong(2, 3100);
+      case "posting" -> previousValue = random.nextLong(6100);
+      case "time" -> previousValue = random.nextLong(7600);
+      case "lateTime" -> previousValue = random.nextLong(7480, 7510);
+      default -> throw new IllegalArgumentException("unknown placeholder " + kind);
+    };
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
