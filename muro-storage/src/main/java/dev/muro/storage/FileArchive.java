@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record FileArchive(Disk directory, String name) {
   private static final Codec<FileManifest> MANIFEST_CODEC = Codec.ofStored(FileManifest.class);
 
-  /** Exceeds a file of 8 MiB plus the largest entry, so each chunk is one file. */
+  /** Exceeds a file of 32 MiB plus the largest entry, so each chunk is one file. */
   private static final int MAX_FILE_BYTES = 64 << 20;
 
   /**

@@ -3,7 +3,7 @@ package dev.muro.storage;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.function.BiConsumer;
 
 /**
  * Stages the chunks of a {@link RangeExport} and then makes them part of the store. Its methods are
@@ -13,17 +13,26 @@ import java.util.NavigableMap;
  * #close} and a crash, so that a later export can leave their ranges out.
  */
 public interface RangeImport extends AutoCloseable {
+  /** Entries that need not fit in memory. */
+  @FunctionalInterface
+  interface EntrySource {
+    EntrySource EMPTY = _ -> {};
+
+    /** Passes the entries to {@code visitor} in key order. */
+    void visitEntries(BiConsumer<Bytes, Bytes> visitor);
+  }
+
   /** Returns the numbers of the parts that earlier imports of this name left. */
   List<Integer> listParts();
 
-  /** Returns the entries of a part: at least one, and a few megabytes at most. */
-  NavigableMap<Bytes, Bytes> readPart(int part);
+  /** Passes the entries of a part, of which there is at least one, to {@code visitor} in order. */
+  void visitPart(int part, BiConsumer<Bytes, Bytes> visitor);
 
   /**
    * Replaces a part with {@code entries} from within its key range, or deletes it if there are
-   * none.
+   * none. They may be read from the part itself.
    */
-  void replacePart(int part, NavigableMap<Bytes, Bytes> entries);
+  void replacePart(int part, EntrySource entries);
 
   /** Stages the next chunk. Chunks must be appended in the order they were read. */
   void appendChunk(Bytes chunk);

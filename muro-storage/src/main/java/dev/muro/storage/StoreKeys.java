@@ -37,6 +37,11 @@ public final class StoreKeys {
 
   private StoreKeys() {}
 
+  /** Returns the keys that share the section and the key space of {@code storeKey}. */
+  public static Span getKeySpaceRange(Bytes storeKey) {
+    return Span.ofPrefix(storeKey.slice(0, Math.min(storeKey.length(), PARTITION_PREFIX_LENGTH)));
+  }
+
   /** Returns the store key of the node record {@code name}. */
   public static Bytes encodeNodeKey(Bytes name) {
     return Bytes.wrap(

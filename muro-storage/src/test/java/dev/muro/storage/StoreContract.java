@@ -134,11 +134,12 @@ public abstract class StoreContract {
     try (RangeExport export = source.openExport(exported);
         RangeImport staged = target.openImport(7)) {
       List<Integer> parts = staged.listParts();
-      NavigableMap<Bytes, Bytes> first = staged.readPart(parts.get(0));
+      NavigableMap<Bytes, Bytes> first = new TreeMap<>();
+      staged.visitPart(parts.get(0), first::put);
       assertThat(first).containsOnlyKeys(encode("b1"), encode("b2"));
       first.remove(encode("b2"));
-      staged.replacePart(parts.get(0), first);
-      staged.replacePart(parts.get(1), new TreeMap<>());
+      staged.replacePart(parts.get(0), first::forEach);
+      staged.replacePart(parts.get(1), RangeImport.EntrySource.EMPTY);
       export.excludeRange(createSpan("b1", "b3"));
       export.excludeRange(createSpan("f", "g"));
       copyChunks(export, staged, 100);

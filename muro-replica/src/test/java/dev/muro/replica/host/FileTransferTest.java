@@ -78,7 +78,7 @@ final class FileTransferTest {
             "rows",
             (header, files) -> {
               assertThat(header).isEqualTo(HEADER);
-              files.listParts().forEach(part -> receivedRows.putAll(files.readPart(part)));
+              files.listParts().forEach(part -> files.visitPart(part, receivedRows::put));
             });
   }
 

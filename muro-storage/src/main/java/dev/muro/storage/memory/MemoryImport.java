@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Stages each chunk as one part, in the file {@code import-ID-PART}. */
@@ -52,12 +53,14 @@ final class MemoryImport implements RangeImport {
   }
 
   @Override
-  public NavigableMap<Bytes, Bytes> readPart(int part) {
-    return new TreeMap<>(store.readImage(partPrefix + part));
+  public void visitPart(int part, BiConsumer<Bytes, Bytes> visitor) {
+    new TreeMap<>(store.readImage(partPrefix + part)).forEach(visitor);
   }
 
   @Override
-  public void replacePart(int part, NavigableMap<Bytes, Bytes> entries) {
+  public void replacePart(int part, EntrySource source) {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    source.visitEntries(entries::put);
     if (!entries.isEmpty()) {
       store.writeImage(partPrefix + part, entries);
       return;
@@ -89,7 +92,7 @@ final class MemoryImport implements RangeImport {
   public void commit(List<Span> clearedRanges) {
     WriteBatch batch = store.createBatch();
     clearedRanges.forEach(batch::deleteRange);
-    listParts().forEach(part -> readPart(part).forEach(batch::put));
+    listParts().forEach(part -> visitPart(part, batch::put));
     store.write(batch);
     store.flush();
     discard();
@@ -97,7 +100,7 @@ final class MemoryImport implements RangeImport {
 
   @Override
   public void discard() {
-    listParts().forEach(part -> replacePart(part, new TreeMap<>()));
+    listParts().forEach(part -> replacePart(part, EntrySource.EMPTY));
   }
 
   @Override

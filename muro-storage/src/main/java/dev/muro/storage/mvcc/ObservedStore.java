@@ -15,8 +15,8 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.cache.RowCache;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store that reports the changes of user keys to a listener. */
@@ -103,12 +103,12 @@ public final class ObservedStore implements Store {
       }
 
       @Override
-      public NavigableMap<Bytes, Bytes> readPart(int part) {
-        return staged.readPart(part);
+      public void visitPart(int part, BiConsumer<Bytes, Bytes> visitor) {
+        staged.visitPart(part, visitor);
       }
 
       @Override
-      public void replacePart(int part, NavigableMap<Bytes, Bytes> entries) {
+      public void replacePart(int part, EntrySource entries) {
         staged.replacePart(part, entries);
       }
 

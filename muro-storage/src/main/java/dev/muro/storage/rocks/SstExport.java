@@ -1,5 +1,7 @@
 package dev.muro.storage.rocks;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -10,6 +12,9 @@ import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.segment.SealedRange;
+import dev.muro.storage.segment.SegmentLimits;
+import dev.muro.storage.segment.SegmentWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -22,14 +27,22 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /**
- * Exports ranges as a sequence of SST files, of which one at a time exists on disk. A chunk is a
- * flag byte and the next bytes of the current file.
+ * Exports ranges as a sequence of SST files and column segments. An unchanged segment is sent as it
+ * is. The other files are built one at a time. A chunk is a flag byte and the next bytes of the
+ * current file.
  *
  * <p>A file never covers two ranges. Otherwise its bounds could include keys that the receiver is
  * writing, and RocksDB would block all writes during a flush before it ingests the file.
  */
 final class SstExport implements RangeExport {
-  static final byte FIRST_CHUNK_OF_FILE = 1;
+  static final byte LATER_CHUNK = 0;
+  static final byte FIRST_CHUNK_OF_TABLE_FILE = 1;
+
+  /** Only a store that has segments sends one, so the cluster's upgrade has been finalized. */
+  static final byte FIRST_CHUNK_OF_SEGMENT = 2;
+
+  /** Building a segment of this size delays the stream by about 150 ms. */
+  private static final SegmentLimits SEGMENT_LIMITS = new SegmentLimits(1 << 17, 16 << 20);
 
   /** Uncompressed. Building a file of this size delays the stream by about 50 ms. */
   private static final long MAX_FILE_BYTES = 8 << 20;
@@ -41,6 +54,7 @@ final class SstExport implements RangeExport {
   private final List<FileManifest.Entry> files = new ArrayList<>();
   private @Nullable InputStream currentFile;
   private long remainingFileBytes;
+  private byte nextChunkFlag;
 
   /** Thrown again by each later read, which would otherwise skip the range that failed. */
   private @Nullable StoreException failure;
@@ -87,20 +101,17 @@ final class SstExport implements RangeExport {
 
   private @Nullable Bytes readNextChunk(int maxBytes) {
     try {
-      boolean startsFile = currentFile == null;
       while (currentFile == null) {
         Span range = remainingRanges.pollRange();
         if (range == null) {
           return null;
         }
-        if (writeFile(range)) {
-          remainingFileBytes = Files.size(path);
-          currentFile = Files.newInputStream(path);
-        }
+        openFirstFile(range);
       }
       int length = (int) Math.min(maxBytes, remainingFileBytes);
       byte[] chunk = new byte[1 + length];
-      chunk[0] = startsFile ? FIRST_CHUNK_OF_FILE : 0;
+      chunk[0] = nextChunkFlag;
+      nextChunkFlag = LATER_CHUNK;
       if (currentFile.readNBytes(chunk, 1, length) != length) {
         throw new IOException("unexpected end of file");
       }
@@ -114,12 +125,57 @@ final class SstExport implements RangeExport {
     }
   }
 
-  /** Writes a prefix of {@code range} and queues the rest. Returns false if it has no entries. */
-  private boolean writeFile(Span range) throws IOException, RocksDBException {
+  /**
+   * Opens a file with a prefix of {@code range}, unless that has no entries, and queues the rest.
+   */
+  private void openFirstFile(Span range) throws IOException, RocksDBException {
+    SealedRange sealed = view.findSealedRange(range);
+    Bytes end;
+    if (sealed == null || !sealed.range().start().equals(range.start())) {
+      end =
+          writeTableFile(sealed == null ? range : new Span(range.start(), sealed.range().start()));
+    } else if (sealed.isExact() && sealed.range().contains(sealed.file().getKeyRange())) {
+      // Damage must be reported here, or the receiver would refuse the file again and again.
+      sealed.file().verifyPages();
+      end = sealed.range().end();
+      openFile(sealed.file().getPath(), sealed.range(), FIRST_CHUNK_OF_SEGMENT);
+    } else {
+      Bytes sealedEnd = Bytes.max(sealed.range().end(), sealed.file().getKeyRange().end());
+      end = writeSegment(new Span(range.start(), Bytes.min(range.end(), sealedEnd)));
+    }
+    remainingRanges.addRange(new Span(end, range.end()));
+  }
+
+  private void openFile(Path file, Span range, byte flag) throws IOException {
+    FileManifest.Digest digest = TransferFiles.computeDigest(file);
+    files.add(new FileManifest.Entry(range, digest));
+    remainingFileBytes = digest.sizeBytes();
+    nextChunkFlag = flag;
+    currentFile = Files.newInputStream(file);
+  }
+
+  /** Like {@link #writeTableFile}, for a segment that has changed or that the range cuts. */
+  private Bytes writeSegment(Span range) throws IOException {
+    try (StoreIterator iterator = view.openIterator(range, Direction.FORWARD)) {
+      if (!iterator.next()) {
+        return range.end();
+      }
+      Bytes end =
+          requireNonNull(
+              SegmentWriter.writeEntries(path, iterator, range.end(), SEGMENT_LIMITS, () -> true));
+      openFile(path, new Span(range.start(), end), FIRST_CHUNK_OF_SEGMENT);
+      return end;
+    }
+  }
+
+  /**
+   * Writes and opens a file of the first entries of {@code range}, if any, and returns their end.
+   */
+  private Bytes writeTableFile(Span range) throws IOException, RocksDBException {
     Bytes end = range.end();
     try (StoreIterator iterator = view.openIterator(range, Direction.FORWARD)) {
       if (!iterator.next()) {
-        return false;
+        return end;
       }
       try (EnvOptions environment = new EnvOptions();
           SstFileWriter writer = new SstFileWriter(environment, store.getOptions())) {
@@ -129,7 +185,6 @@ final class SstExport implements RangeExport {
           Bytes key = iterator.getKey();
           if (byteCount >= MAX_FILE_BYTES) {
             end = key;
-            remainingRanges.addRange(new Span(key, range.end()));
             break;
           }
           Bytes value = iterator.getValue();
@@ -138,9 +193,8 @@ final class SstExport implements RangeExport {
         } while (iterator.next());
         writer.finish();
       }
-      files.add(
-          new FileManifest.Entry(new Span(range.start(), end), TransferFiles.computeDigest(path)));
-      return true;
+      openFile(path, new Span(range.start(), end), FIRST_CHUNK_OF_TABLE_FILE);
+      return end;
     }
   }
 

@@ -19,21 +19,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
-import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
 
 /**
@@ -41,14 +38,14 @@ import org.rocksdb.SstFileWriter;
  *
  * <p>Clearing the ranges and ingesting are two durable steps. The clearing batch also writes an
  * intent key that names the directory, and one of the ingested files deletes that key. So after a
- * crash, an intent key means exactly that the ingestion must be repeated.
+ * crash, an intent key means exactly that the ingestion must be repeated. Segments are attached,
+ * and durable, before that ingestion.
  *
  * <p>The directory is listed only to find the parts of earlier transfers. From then on the parts
  * are tracked in memory and in the intent's value, so a file that goes missing fails the import.
  */
 final class SstImport implements RangeImport {
   private static final String DIRECTORY_PREFIX = "import-";
-  private static final String PART_SUFFIX = ".sst";
 
   /** A file gets its part's name only once it is durable and verified. */
   private static final String UNFINISHED_FILE_NAME = "unfinished";
@@ -58,18 +55,21 @@ final class SstImport implements RangeImport {
   private static final Bytes INTENT_PREFIX = Bytes.ofUtf8("\0import/");
 
   private final RocksStore store;
+  private final StagedParts files;
   private final Path directory;
   private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
   private @Nullable OutputStream currentFile;
+  private boolean isCurrentFileSegment;
 
-  /** The parts that must be ingested; null until the first use. */
-  private @Nullable NavigableSet<Integer> parts;
+  /** The file names of the parts that must be ingested; null until the first use. */
+  private @Nullable NavigableMap<Integer, String> parts;
 
   private boolean staged;
   private boolean intentWritten;
 
   SstImport(RocksStore store, Path transferDirectory, long id) {
     this.store = store;
+    files = new StagedParts(store);
     this.directory = transferDirectory.resolve(DIRECTORY_PREFIX + id);
   }
 
@@ -100,12 +100,12 @@ final class SstImport implements RangeImport {
           for (Map.Entry<Path, String> intent : readIntents(store, transferDirectory).entrySet()) {
             Path directory = intent.getKey();
             // The intents of formats 1 and 2 list no files.
-            List<String> fileNames =
+            ImportIntent files =
                 intent.getValue().isEmpty()
-                    ? listFileNames(directory)
-                    : intent.getValue().lines().toList();
+                    ? new ImportIntent(listFileNames(directory), Map.of())
+                    : ImportIntent.parse(intent.getValue());
             // Nothing is cached yet.
-            ingestFiles(store, directory, fileNames, List.of());
+            ingestFiles(store, directory, files, List.of());
             TransferFiles.deleteRecursively(directory);
           }
           for (Path path : TransferFiles.listSorted(transferDirectory)) {
@@ -134,12 +134,16 @@ final class SstImport implements RangeImport {
 
   /** The ranges are cleared by now, so a missing file is damage to the store. */
   private static void ingestFiles(
-      RocksStore store, Path directory, List<String> fileNames, List<Span> clearedRanges)
+      RocksStore store, Path directory, ImportIntent intent, List<Span> clearedRanges)
       throws IOException {
+    List<String> fileNames = intent.listFileNames();
     if (!fileNames.contains(INTENT_DELETION_FILE_NAME) || !hasAllFiles(directory, fileNames)) {
       throw new CorruptDataException("a file of the import in " + directory + " is missing");
     }
-    store.ingestFiles(fileNames.stream().map(directory::resolve).toList(), clearedRanges);
+    Map<Path, Span> extents = new LinkedHashMap<>();
+    intent.extents().forEach((name, range) -> extents.put(directory.resolve(name), range));
+    store.ingestFiles(
+        intent.tableFileNames().stream().map(directory::resolve).toList(), extents, clearedRanges);
   }
 
   private static boolean hasAllFiles(Path directory, List<String> fileNames) throws IOException {
@@ -157,62 +161,52 @@ final class SstImport implements RangeImport {
 
   @Override
   public List<Integer> listParts() {
-    return List.copyOf(getParts());
+    return List.copyOf(getParts().keySet());
   }
 
-  private NavigableSet<Integer> getParts() {
+  private NavigableMap<Integer, String> getParts() {
     if (parts == null) {
-      parts =
-          listFileNames(directory).stream()
-              .filter(name -> name.endsWith(PART_SUFFIX))
-              .map(name -> Integer.valueOf(name.substring(0, name.length() - PART_SUFFIX.length())))
-              .collect(Collectors.toCollection(TreeSet::new));
+      parts = new TreeMap<>();
+      for (String name : listFileNames(directory)) {
+        if (name.endsWith(StagedParts.TABLE_SUFFIX) || StagedParts.isSegment(name)) {
+          parts.put(Integer.valueOf(name.substring(0, name.indexOf('.'))), name);
+        }
+      }
     }
     return parts;
   }
 
+  private String getPartName(int part) {
+    String name = getParts().get(part);
+    if (name == null) {
+      throw new StoreException("directory " + directory + " has no part " + part, null);
+    }
+    return name;
+  }
+
   private List<String> listStagedFileNames() {
-    return Stream.concat(
-            getParts().stream().map(SstImport::formatPartName),
-            Stream.of(INTENT_DELETION_FILE_NAME))
+    return Stream.concat(getParts().values().stream(), Stream.of(INTENT_DELETION_FILE_NAME))
         .toList();
   }
 
   @Override
-  public NavigableMap<Bytes, Bytes> readPart(int part) {
-    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
-    readFile(
-        getFilePath(part),
-        reader -> {
-          try (ReadOptions options = new ReadOptions().setFillCache(false).setTotalOrderSeek(true);
-              SstFileReaderIterator iterator = reader.newIterator(options)) {
-            for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
-              entries.put(Bytes.wrap(iterator.key()), Bytes.wrap(iterator.value()));
-            }
-            iterator.status();
-          }
-        });
-    return entries;
+  public void visitPart(int part, BiConsumer<Bytes, Bytes> visitor) {
+    String name = getPartName(part);
+    files.visitEntries(directory.resolve(name), StagedParts.isSegment(name), visitor);
   }
 
   @Override
-  public void replacePart(int part, NavigableMap<Bytes, Bytes> entries) {
+  public void replacePart(int part, EntrySource entries) {
+    String name = getPartName(part);
+    boolean isSegment = StagedParts.isSegment(name);
     store.runNative(
         "staging in directory " + directory,
         () -> {
-          if (entries.isEmpty()) {
-            Files.delete(getFilePath(part));
-            getParts().remove(part);
+          if (files.writeFile(prepareFile(UNFINISHED_FILE_NAME), isSegment, entries)) {
+            publishPart(part, isSegment);
           } else {
-            try (EnvOptions environment = new EnvOptions();
-                SstFileWriter writer = new SstFileWriter(environment, store.getOptions())) {
-              writer.open(prepareFile(UNFINISHED_FILE_NAME).toString());
-              for (Map.Entry<Bytes, Bytes> entry : entries.entrySet()) {
-                writer.put(entry.getKey().unwrap(), entry.getValue().unwrap());
-              }
-              writer.finish();
-            }
-            publishPart(part);
+            Files.delete(directory.resolve(name));
+            getParts().remove(part);
           }
           // A part that came back after a crash could overlap the ones that are staged next.
           FileSync.syncPath(directory);
@@ -223,8 +217,9 @@ final class SstImport implements RangeImport {
   public void appendChunk(Bytes chunk) {
     byte[] bytes = chunk.unwrap();
     try {
-      if (bytes[0] == SstExport.FIRST_CHUNK_OF_FILE) {
+      if (bytes[0] != SstExport.LATER_CHUNK) {
         finishFile();
+        isCurrentFileSegment = bytes[0] == SstExport.FIRST_CHUNK_OF_SEGMENT;
         currentFile = Files.newOutputStream(prepareFile(UNFINISHED_FILE_NAME));
       }
       if (currentFile == null) {
@@ -242,14 +237,6 @@ final class SstImport implements RangeImport {
     return file;
   }
 
-  private Path getFilePath(int index) {
-    return directory.resolve(formatPartName(index));
-  }
-
-  private static String formatPartName(int index) {
-    return String.format(Locale.ROOT, "%08d", index) + PART_SUFFIX;
-  }
-
   /** Syncs each file as it ends, so that no single fsync has a whole snapshot to write. */
   private void finishFile() throws IOException {
     if (currentFile == null) {
@@ -258,33 +245,18 @@ final class SstImport implements RangeImport {
     currentFile.close();
     currentFile = null;
     receivedFiles.add(TransferFiles.computeDigest(directory.resolve(UNFINISHED_FILE_NAME)));
-    publishPart(getParts().isEmpty() ? 1 : getParts().getLast() + 1);
+    publishPart(getParts().isEmpty() ? 1 : getParts().lastKey() + 1, isCurrentFileSegment);
   }
 
-  private void publishPart(int part) throws IOException {
+  private void publishPart(int part, boolean isSegment) throws IOException {
     Path file = directory.resolve(UNFINISHED_FILE_NAME);
     FileSync.syncPath(file);
-    readFile(file, SstFileReader::verifyChecksum);
-    Files.move(file, getFilePath(part), StandardCopyOption.ATOMIC_MOVE);
-    getParts().add(part);
-  }
-
-  private interface FileReading {
-    void read(SstFileReader reader) throws RocksDBException;
-  }
-
-  private void readFile(Path file, FileReading reading) {
-    store.runNative(
-        "verification of file " + file,
-        () -> {
-          try (SstFileReader reader = new SstFileReader(store.getOptions())) {
-            reader.open(file.toString());
-            reading.read(reader);
-          } catch (RocksDBException e) {
-            // A damaged transfer is repeated. It must not count as corruption of the store.
-            throw new IOException(e.getMessage(), e);
-          }
-        });
+    files.verifyFile(file, isSegment);
+    String name =
+        String.format(Locale.ROOT, "%08d", part)
+            + (isSegment ? StagedParts.SEGMENT_SUFFIX : StagedParts.TABLE_SUFFIX);
+    Files.move(file, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    getParts().put(part, name);
   }
 
   @Override
@@ -322,9 +294,8 @@ final class SstImport implements RangeImport {
   public void commit(List<Span> clearedRanges) {
     store.getOverlayWriter().beginImport(clearedRanges);
     try {
-      writeIntent(clearedRanges);
-      store.runNative(
-          "import", () -> ingestFiles(store, directory, listStagedFileNames(), clearedRanges));
+      ImportIntent intent = writeIntent(clearedRanges);
+      store.runNative("import", () -> ingestFiles(store, directory, intent, clearedRanges));
     } finally {
       store.getOverlayWriter().endImport(clearedRanges);
     }
@@ -333,8 +304,9 @@ final class SstImport implements RangeImport {
   }
 
   /** The first step of {@link #commit}, after which a restart completes the import. */
-  void writeIntent(List<Span> clearedRanges) {
+  ImportIntent writeIntent(List<Span> clearedRanges) {
     Invariants.check(staged, "commit requires finishStaging");
+    ImportIntent intent = createIntent(clearedRanges);
     WriteBatch batch = store.createBatch();
     for (Span range : clearedRanges) {
       // A needless range tombstone would force the ingested files into level 0.
@@ -344,10 +316,25 @@ final class SstImport implements RangeImport {
         }
       }
     }
-    batch.put(encodeIntentKey(directory), Bytes.ofUtf8(String.join("\n", listStagedFileNames())));
+    batch.put(encodeIntentKey(directory), Bytes.ofUtf8(intent.format()));
     intentWritten = true;
     store.write(batch);
     store.flush();
+    return intent;
+  }
+
+  private ImportIntent createIntent(List<Span> clearedRanges) {
+    List<String> tableFileNames = new ArrayList<>();
+    Map<String, Span> keyRanges = new HashMap<>();
+    for (String name : listStagedFileNames()) {
+      if (StagedParts.isSegment(name)) {
+        store.getSegments().prepareForSegments();
+        keyRanges.put(name, files.readKeyRange(directory.resolve(name)));
+      } else {
+        tableFileNames.add(name);
+      }
+    }
+    return ImportIntent.create(tableFileNames, keyRanges, clearedRanges);
   }
 
   @Override

@@ -3,10 +3,13 @@ package dev.muro.storage.segment;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.storage.FileSync;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.buffer.NetWrites;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -238,6 +241,25 @@ public final class OverlayWriter {
     lock.lock();
     try {
       ranges.forEach(importedRanges::remove);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Makes each file of {@code extents} the segment of its range, in which RocksDB has no entry. A
+   * repetition replaces those segments. Blocking.
+   */
+  public void attachSegments(Map<Path, Span> extents) throws IOException {
+    List<Extent> added = new ArrayList<>();
+    for (Map.Entry<Path, Span> extent : extents.entrySet()) {
+      added.add(new Extent(extent.getValue(), manifest.linkSegment(extent.getKey())));
+    }
+    FileSync.syncPath(manifest.getDirectory());
+    lock.lock();
+    try {
+      added.addAll(manifest.getSet().subtractRanges(List.copyOf(extents.values())));
+      manifest.replaceExtents(added, new SortedWrites(List.of()), database);
     } finally {
       lock.unlock();
     }

@@ -228,8 +228,7 @@ public final class SealScheduler implements AutoCloseable {
   }
 
   private boolean isQuiet(Span range) {
-    Bytes start = range.start();
-    Bytes prefix = start.slice(0, Math.min(start.length(), StoreKeys.PARTITION_PREFIX_LENGTH));
+    Bytes prefix = StoreKeys.getKeySpaceRange(range.start()).start();
     return Math.max(previousWrites.getOrDefault(prefix, 0L), recentWrites.getOrDefault(prefix, 0L))
         < BUSY_BYTES;
   }

@@ -10,14 +10,17 @@ import dev.muro.common.FileChecks;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.storage.Direction;
+import dev.muro.storage.FileSync;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.buffer.NetWrites;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -95,6 +98,15 @@ public final class SegmentManifest implements AutoCloseable {
     }
   }
 
+  /**
+   * Finds the entries that {@code database} has got in {@code ranges} by an ingestion. Blocking.
+   */
+  public void markOverlaidBlocks(StoreReader database, Collection<Span> ranges) {
+    for (Span range : ranges) {
+      current.listExtents(range).forEach(extent -> markOverlaidBlocks(database, extent));
+    }
+  }
+
   private static void markOverlaidBlocks(StoreReader database, Extent extent) {
     LiveSegment segment = extent.segment();
     try (StoreIterator overlay = database.openIterator(extent.range(), Direction.FORWARD)) {
@@ -119,6 +131,17 @@ public final class SegmentManifest implements AutoCloseable {
 
   Path getPath(long id) {
     return directory.resolve(id + FILE_SUFFIX);
+  }
+
+  /** Gives the durable {@code file} a second name among the segments. Sync the directory next. */
+  LiveSegment linkSegment(Path file) throws IOException {
+    long id = allocateId();
+    try {
+      Files.createLink(getPath(id), file);
+    } catch (UnsupportedOperationException | FileSystemException _) {
+      FileSync.syncPath(Files.copy(file, getPath(id)));
+    }
+    return openSegment(id);
   }
 
   LiveSegment openSegment(long id) {

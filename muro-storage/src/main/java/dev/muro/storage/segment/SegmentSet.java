@@ -72,8 +72,9 @@ final class SegmentSet {
   /** Returns the extents without {@code ranges}. */
   List<Extent> subtractRanges(List<Span> ranges) {
     List<Extent> remaining = new ArrayList<>();
+    List<Span> normalized = SpanSets.normalize(ranges);
     for (Extent extent : extents) {
-      for (Span part : SpanSets.subtract(List.of(extent.range()), ranges)) {
+      for (Span part : SpanSets.subtract(List.of(extent.range()), normalized)) {
         remaining.add(new Extent(part, extent.segment()));
       }
     }

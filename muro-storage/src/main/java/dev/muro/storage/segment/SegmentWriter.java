@@ -28,6 +28,7 @@ public final class SegmentWriter implements AutoCloseable {
   private final CRC32C contentChecksum = new CRC32C();
   private final BytesWriter page = new BytesWriter();
   private @Nullable Bytes lastKey;
+  private long entryBytes;
 
   /** Creates the file {@code path}, which must not exist. */
   public SegmentWriter(Path path) throws IOException {
@@ -71,6 +72,7 @@ public final class SegmentWriter implements AutoCloseable {
   public void addEntry(Bytes key, Bytes value) throws IOException {
     Invariants.check(lastKey == null || lastKey.compareTo(key) < 0, "keys must ascend");
     lastKey = key;
+    entryBytes += key.length() + value.length();
     if (block.getRowCount() == 0) {
       index.startBlock(key);
     }
@@ -90,6 +92,11 @@ public final class SegmentWriter implements AutoCloseable {
   /** Returns the size of the finished blocks and the documents. */
   public int getSizeBytes() {
     return pages.getSizeBytes();
+  }
+
+  /** Returns the size of the keys and values. */
+  long getEntryBytes() {
+    return entryBytes;
   }
 
   /** Completes the file, which needs at least one entry, and makes its content durable. */

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -169,7 +170,7 @@ final class LoadRecoveryTest {
         staged.appendChunk(requireNonNull(export.readChunk(1 << 20)));
         staged.finishStaging();
         applyCommand(store, 1, new Command(Kind.LOAD, rows));
-        store.ingestFiles(List.of(directory.resolve("0/transfers/import-1/00000001.sst")), ranges);
+        store.ingestFiles(List.of(directory.resolve("0/transfers/import-1/00000001.sst")), Map.of(), ranges);
       }
       copyCrashImage(store, "0", "1");
     }

@@ -192,19 +192,37 @@ final class SealedStoreTest {
       try (RangeExport export = store.openExport(List.of(range));
           RangeImport staged = store.openImport(1)) {
         writeBatch(50, 1);
-        for (Bytes chunk = export.readChunk(1 << 14);
-            chunk != null;
-            chunk = export.readChunk(1 << 14)) {
-          staged.appendChunk(chunk);
+        stageChunks(export, staged);
+        for (int part : staged.listParts()) {
+          if (random.nextInt(4) == 0) {
+            staged.replacePart(part, visitor -> staged.visitPart(part, visitor));
+          }
         }
         staged.finishStaging();
+        NavigableMap<Bytes, Bytes> expected = new TreeMap<>(history.removeLast());
+        expected.subMap(range.start(), range.end()).clear();
+        expected.putAll(exported.subMap(range.start(), range.end()));
+        history.add(expected);
+        durableCount = history.size() - 1;
+        if (random.nextBoolean()) {
+          checkCrashesDuringCommit((SstImport) staged, range);
+        }
         staged.commit(List.of(range));
       }
-      NavigableMap<Bytes, Bytes> expected = new TreeMap<>(history.removeLast());
-      expected.subMap(range.start(), range.end()).clear();
-      expected.putAll(exported.subMap(range.start(), range.end()));
-      history.add(expected);
-      durableCount = history.size() - 1;
+    }
+
+    private void checkCrashesDuringCommit(SstImport staged, Span range) {
+      ImportIntent intent = staged.writeIntent(List.of(range));
+      checkCrashImage();
+      Map<Path, Span> extents = new LinkedHashMap<>();
+      Path staging = storeDirectory.resolve("transfers/import-1");
+      intent.extents().forEach((name, extent) -> extents.put(staging.resolve(name), extent));
+      if (!extents.isEmpty()) {
+        store.runNative("attachment", () -> store.getOverlayWriter().attachSegments(extents));
+        checkCrashImage();
+        store.flush();
+        checkCrashImage();
+      }
     }
 
     private void removeDeletedData() {
@@ -416,6 +434,58 @@ final class SealedStoreTest {
     }
     Files.delete(path);
     assertThatThrownBy(() -> RocksStore.open(directory)).matches(CorruptDataException::isCauseOf);
+  }
+
+  @Test
+  void unchangedSegmentsAreShippedAsTheyAre() throws IOException {
+    try (RocksStore source = RocksStore.open(directory.resolve("source"));
+        RocksStore target = RocksStore.open(directory.resolve("target"))) {
+      insertRows(source, 3000);
+      for (long row = 0; row < 3000; row += 1000) {
+        Span range = new Span(encodeKey(row), encodeKey(row + 1000));
+        var _ =
+            source
+                .createSealer()
+                .trySealPrefix(range, SegmentLimits.DEFAULT, SegmentSealer.Worker.DIRECT);
+      }
+      WriteBatch batch = source.createBatch();
+      batch.delete(encodeKey(1500));
+      batch.put(encodeKey(5000), Bytes.of(1));
+      source.write(batch);
+      List<Span> ranges = List.of(new Span(encodeKey(0), NEWEST.end()));
+      try (RangeExport export = source.openExport(ranges);
+          RangeImport staged = target.openImport(1)) {
+        stageChunks(export, staged);
+        staged.finishStaging();
+        assertThat(staged.listReceivedFiles()).isEqualTo(export.getManifest().listDigests());
+        staged.commit(ranges);
+      }
+      checkRange(target, readMap(source), NEWEST, Direction.FORWARD);
+      assertThat(directory.resolve("target/format-5")).exists();
+      for (int id = 1; id <= 3; id++) {
+        String name = "/segments/" + id + ".segment";
+        assertThat(
+                Files.mismatch(
+                        directory.resolve("source" + name), directory.resolve("target" + name))
+                    < 0)
+            .isEqualTo(id != 2);
+      }
+    }
+  }
+
+  private static NavigableMap<Bytes, Bytes> readMap(StoreReader reader) {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    readEntries(reader, NEWEST, Direction.FORWARD)
+        .forEach(e -> entries.put(e.getKey(), e.getValue()));
+    return entries;
+  }
+
+  private static void stageChunks(RangeExport export, RangeImport staged) {
+    for (Bytes chunk = export.readChunk(1 << 14);
+        chunk != null;
+        chunk = export.readChunk(1 << 14)) {
+      staged.appendChunk(chunk);
+    }
   }
 
   @Test

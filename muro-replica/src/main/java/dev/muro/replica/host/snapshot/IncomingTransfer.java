@@ -79,7 +79,7 @@ final class IncomingTransfer {
 
   CompletableFuture<Response> describePart(int part) {
     return readStaging(
-        () -> new SnapshotProtocol.Described(PartPatches.computeSignature(staging.readPart(part))));
+        () -> new SnapshotProtocol.Described(PartPatches.computeSignature(staging, part)));
   }
 
   private CompletableFuture<Response> readStaging(Callable<Response> read) {

@@ -2,6 +2,7 @@ package dev.muro.replica.host.snapshot;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
+import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.RangeImport;
@@ -10,13 +11,15 @@ import dev.muro.storage.StoreReader;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Brings a staged part of an interrupted snapshot up to the state of a later one, from any sender.
@@ -47,10 +50,20 @@ final class PartPatches {
 
   private PartPatches() {}
 
-  static Signature computeSignature(NavigableMap<Bytes, Bytes> entries) {
-    return new Signature(
-        new Span(entries.firstKey(), entries.lastKey().successor()),
-        cutBlocks(entries).stream().map(PartPatches::hashBlock).toList());
+  static Signature computeSignature(RangeImport staging, int part) {
+    List<Long> blockHashes = new ArrayList<>();
+    List<Bytes> bounds = new ArrayList<>();
+    visitBlocks(
+        staging,
+        part,
+        (block, _) -> {
+          blockHashes.add(hashBlock(block));
+          if (bounds.isEmpty()) {
+            bounds.addAll(List.of(block.getFirst().key(), Bytes.EMPTY));
+          }
+          bounds.set(1, block.getLast().key());
+        });
+    return new Signature(new Span(bounds.getFirst(), bounds.getLast().successor()), blockHashes);
   }
 
   /**
@@ -96,34 +109,58 @@ final class PartPatches {
   }
 
   static void applyPatch(Patch patch, RangeImport staging) {
-    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
-    List<List<Put>> blocks =
-        patch.steps().isEmpty() ? List.of() : cutBlocks(staging.readPart(patch.part()));
-    if (patch.steps().equals(List.of(new Keep(0, blocks.size())))) {
-      return;
+    if (patch.steps().isEmpty()) {
+      staging.replacePart(patch.part(), RangeImport.EntrySource.EMPTY);
+    } else if (patch.steps().size() > 1
+        || !patch
+            .steps()
+            .getFirst()
+            .equals(new Keep(0, visitBlocks(staging, patch.part(), (_, _) -> {})))) {
+      staging.replacePart(patch.part(), visitor -> visitPatchedEntries(patch, staging, visitor));
     }
-    for (Step step : patch.steps()) {
-      switch (step) {
-        case Put put -> entries.put(put.key(), put.value());
-        case Keep(int first, int count) ->
-            blocks
-                .subList(first, first + count)
-                .forEach(block -> block.forEach(put -> entries.put(put.key(), put.value())));
-      }
-    }
-    staging.replacePart(patch.part(), entries);
   }
 
-  private static List<List<Put>> cutBlocks(NavigableMap<Bytes, Bytes> entries) {
-    List<List<Put>> blocks = new ArrayList<>();
-    entries.forEach(
-        (key, value) -> {
-          if (blocks.isEmpty() || endsBlock(blocks.getLast().getLast())) {
-            blocks.add(new ArrayList<>());
+  /** The steps are in key order, so one pass over the part finds all kept blocks. */
+  private static void visitPatchedEntries(
+      Patch patch, RangeImport staging, BiConsumer<Bytes, Bytes> visitor) {
+    Deque<Step> steps = new ArrayDeque<>(patch.steps());
+    Runnable visitLiterals =
+        () -> {
+          for (; steps.peekFirst() instanceof Put put; steps.removeFirst()) {
+            visitor.accept(put.key(), put.value());
           }
-          blocks.getLast().add(new Put(key, value));
+        };
+    visitLiterals.run();
+    visitBlocks(
+        staging,
+        patch.part(),
+        (block, index) -> {
+          if (steps.peekFirst() instanceof Keep(int first, int count) && index >= first) {
+            block.forEach(entry -> visitor.accept(entry.key(), entry.value()));
+            if (index == first + count - 1) {
+              steps.removeFirst();
+              visitLiterals.run();
+            }
+          }
         });
-    return blocks;
+    Invariants.check(steps.isEmpty(), "part %s lacks a block that its patch keeps", patch.part());
+  }
+
+  /** Passes each block of a staged part with its index, and returns their count. */
+  private static int visitBlocks(RangeImport staging, int part, ObjIntConsumer<List<Put>> visitor) {
+    List<Put> block = new ArrayList<>();
+    int[] blockCount = {0};
+    staging.visitPart(
+        part,
+        (key, value) -> {
+          if (!block.isEmpty() && endsBlock(block.getLast())) {
+            visitor.accept(block, blockCount[0]++);
+            block.clear();
+          }
+          block.add(new Put(key, value));
+        });
+    visitor.accept(block, blockCount[0]);
+    return blockCount[0] + 1;
   }
 
   private static boolean endsBlock(Put entry) {
