@@ -362,6 +362,10 @@ public final class MuroNode implements AutoCloseable {
     // Ending sessions and queries need the loop to close their views, which keep the store open.
     resources.push(() -> store.awaitUnused(STORE_RELEASE_TIMEOUT));
     resources.push(background::shutdownNow);
+    register(
+        new ClosedSlices(
+                nodeId, topology, catalog, data.replicas().getDirectory(), environment.clock())
+            .startSealing(store, controls.background()));
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
     nodeLoop = loop;

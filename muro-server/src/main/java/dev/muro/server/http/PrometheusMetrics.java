@@ -166,6 +166,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   public void registerStoreGauges(RocksStore store, Path dataDirectory) {
     new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
     Gauge.builder("muro.store.memory.bytes", store::getMemoryUsageBytes).register(registry);
+    Gauge.builder("muro.store.segment.bytes", store::getSegmentBytes).register(registry);
     Gauge.builder("muro.store.compaction.behind", () -> store.isCompactionBehind() ? 1 : 0)
         .register(registry);
     RowCache cache = store.getRowCache();

@@ -1,6 +1,5 @@
 package dev.muro.storage.rocks;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -28,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,7 +170,8 @@ final class LoadRecoveryTest {
         staged.appendChunk(requireNonNull(export.readChunk(1 << 20)));
         staged.finishStaging();
         applyCommand(store, 1, new Command(Kind.LOAD, rows));
-        store.ingestFiles(List.of(directory.resolve("0/transfers/import-1/00000001.sst")), Map.of(), ranges);
+        store.ingestFiles(
+            List.of(directory.resolve("0/transfers/import-1/00000001.sst")), Map.of(), ranges);
       }
       copyCrashImage(store, "0", "1");
     }

@@ -193,6 +193,7 @@ final class SealedStoreTest {
           RangeImport staged = store.openImport(1)) {
         writeBatch(50, 1);
         stageChunks(export, staged);
+        staged.finishStaging();
         for (int part : staged.listParts()) {
           if (random.nextInt(4) == 0) {
             staged.replacePart(part, visitor -> staged.visitPart(part, visitor));

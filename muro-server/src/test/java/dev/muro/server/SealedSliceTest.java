@@ -1,0 +1,101 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * A sealed history answers like a plain table, through changes, a move and the repair of a file.
+ */
+@Timeout(180)
+class SealedSliceTest extends ClusterTestBase {
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT count(*), sum(amount), min(posted_at), count(DISTINCT memo) FROM %s",
+          "SELECT memo, sum(amount) FROM %s WHERE posted_at < '2020-02-01' GROUP BY 1 ORDER BY 1",
+          "SELECT * FROM %s WHERE account = 77 ORDER BY posted_at DESC, id LIMIT 10",
+          "SELECT * FROM %s WHERE account = 5 AND id IN (5, 405, 805, 6) ORDER BY id",
+          "SELECT md5(string_agg(document, '' ORDER BY id)) FROM %s");
+
+  private final AtomicInteger restartCount = new AtomicInteger();
+
+  @Test
+  void answersLikeAPlainTable() throws Exception {
+    executeSql("CALL muro.pause_allocator()");
+    executeOnBoth(
+        "CREATE TABLE %s (account int, id bigint, amount numeric(12,2), posted_at timestamptz NOT NULL, memo text, document text, PRIMARY KEY (account, id))");
+    executeSql(
+        "ALTER TABLE sealed SET (slice_column = posted_at, slice_bounds = '2020-02-01, 2020-03-01')");
+    executeOnBoth(
+        "INSERT INTO %s SELECT n %% 400, n, n * 0.37, '2020-01-01'::timestamptz + n * interval '7 minutes', nullif('memo ' || n %% 7, 'memo 0'), CASE WHEN n %% 50 = 0 THEN repeat(md5(n::text), 40) END FROM generate_series(1, 13000) n");
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      while (listSegments(nodeIndex).size() < 2) {
+        Thread.sleep(50);
+      }
+    }
+    checkAnswers();
+    assertSqlState("23505", "INSERT INTO sealed VALUES (5, 5, 0, '2020-03-05')");
+
+    executeOnBoth("UPDATE %s SET amount = amount + 1 WHERE account = 77");
+    executeOnBoth("UPDATE %s SET posted_at = posted_at + interval '31 days' WHERE id = 405");
+    executeOnBoth("DELETE FROM %s WHERE account = 5 AND id < 100");
+    executeOnBoth("INSERT INTO %s VALUES (5, 6, 1, '2020-01-02')");
+    checkAnswers();
+
+    executeSql("CALL muro.place_rows('sealed', '50', '300', 's3', 's1,s2,s3')");
+    assertThat(listSegments(3)).isNotEmpty();
+    checkAnswers();
+
+    cluster.stopNode(3);
+    Path damaged = listSegments(3).getFirst();
+    byte[] content = Files.readAllBytes(damaged);
+    content[content.length / 2] ^= 1;
+    Files.write(damaged, content);
+    restartGateway();
+    executeSql("CALL muro.start_scrub()");
+    while (restartCount.get() == 0) {
+      Thread.sleep(20);
+    }
+    cluster.getNode(3).closeAbruptly();
+    restartGateway();
+    checkAnswers();
+  }
+
+  private void restartGateway() throws Exception {
+    connection.close();
+    cluster.startNode(3, restartCount::incrementAndGet);
+    connection = cluster.connect(0);
+    awaitRow("SELECT 1 FROM muro.nodes WHERE recovering_count = 0 HAVING count(*) = 4");
+  }
+
+  private void executeOnBoth(String template) throws SQLException {
+    executeSql(template.formatted("sealed"), template.formatted("plain"));
+  }
+
+  private void checkAnswers() throws SQLException {
+    for (String query : QUERIES) {
+      assertThat(executeSql(query.formatted("sealed")))
+          .as(query)
+          .isNotEmpty()
+          .isEqualTo(executeSql(query.formatted("plain")));
+    }
+  }
+
+  private static List<Path> listSegments(int nodeIndex) throws IOException {
+    Path directory = cluster.getDataDirectory(nodeIndex).getStoreDirectory().resolve("segments");
+    if (!Files.exists(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.sorted().toList();
+    }
+  }
+}
