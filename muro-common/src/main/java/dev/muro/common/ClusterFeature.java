@@ -8,7 +8,8 @@ package dev.muro.common;
 public enum ClusterFeature {
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
   TAILS(10, "reads of a parent's first rows from its tail"),
-  EXTENDED_SEEKS(10, "the seeks and lookup joins that protocol version 10 adds to plans");
+  EXTENDED_SEEKS(10, "the seeks and lookup joins that protocol version 10 adds to plans"),
+  EVALUATED_WRITES(10, "log entries with evaluated rows");
 
   private final int protocolVersion;
   private final String description;

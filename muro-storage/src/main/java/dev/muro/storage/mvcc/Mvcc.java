@@ -193,21 +193,30 @@ public final class Mvcc {
       long timestamp,
       @Nullable Bytes value,
       long threshold) {
-    Invariants.check(
-        timestamp >= (previous == null ? 1 : VersionCodec.decodeTimestamp(previous)),
-        "timestamp must be positive and not below a stored version");
+    checkTimestamp(previous, timestamp);
     Bytes chain =
         previous == null || value == null
             ? null
             : VersionChain.tryExtend(previous, timestamp, value, threshold);
     batch.put(newestKey, chain == null ? VersionCodec.encodeVersion(timestamp, value) : chain);
+    if (chain == null && previous != null) {
+      moveToHistory(batch, VersionCodec.decodeNewestKey(newestKey), previous, timestamp);
+    }
+  }
+
+  static void checkTimestamp(@Nullable Bytes previous, long timestamp) {
+    Invariants.check(
+        timestamp >= (previous == null ? 1 : VersionCodec.decodeTimestamp(previous)),
+        "timestamp must be positive and not below a stored version");
+  }
+
+  /** Keeps the stored entry {@code previous}, which a version at {@code timestamp} supersedes. */
+  static void moveToHistory(WriteBatch batch, Bytes key, Bytes previous, long timestamp) {
+    long oldestTimestamp = VersionChain.getOldestTimestamp(previous);
     // Readers see no history entry at or above the oldest timestamp of the stored newest entry.
-    if (chain == null
-        && previous != null
-        && VersionChain.getOldestTimestamp(previous) < timestamp) {
+    if (oldestTimestamp < timestamp) {
       batch.putEarly(
-          VersionCodec.encodeHistoryKey(
-              VersionCodec.decodeNewestKey(newestKey), VersionChain.getOldestTimestamp(previous)),
+          VersionCodec.encodeHistoryKey(key, oldestTimestamp),
           VersionCodec.encodeSuperseded(previous, timestamp));
     }
   }

@@ -16,7 +16,10 @@ public record Write(Bytes key, @Nullable Bytes value, Kind kind) {
      */
     INSERT,
     /** A delta for the key's value. */
-    DELTA
+    DELTA,
+
+    /** Only in the log: a result of {@link dev.muro.storage.mvcc.EvaluatedPuts#evaluatePut}. */
+    EVALUATED
   }
 
   /** Creates a write that replaces any value. */

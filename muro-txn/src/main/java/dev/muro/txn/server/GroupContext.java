@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import java.util.Collection;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -44,10 +45,18 @@ public record GroupContext(
     return state.getLimits();
   }
 
-  /** Returns the applied prepares with a timestamp up to {@code timestamp} that write there. */
+  /**
+   * Returns the applied prepares with a timestamp up to {@code timestamp} that write there. It
+   * examines all of them, unlike {@link LeaderLog#findPrepares}.
+   */
   public List<UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
+    return selectPrepares(state.getPrepares(), ranges, timestamp);
+  }
+
+  List<UnresolvedPrepare> selectPrepares(
+      Collection<UnresolvedPrepare> candidates, List<KeyRange> ranges, long timestamp) {
     List<UnresolvedPrepare> found = new ArrayList<>(0);
-    for (UnresolvedPrepare prepare : state.findCandidatePrepares(ranges)) {
+    for (UnresolvedPrepare prepare : candidates) {
       if (prepare.getCommand().timestamp() <= timestamp
           && (SortedWrites.overlapsAny(prepare.getCommand().writes(), ranges)
               || countChunkReads(prepare, ranges, 1) > 0)) {

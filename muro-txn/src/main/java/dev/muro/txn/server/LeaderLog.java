@@ -1,5 +1,9 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.state.KeyStateTable;
+import dev.muro.txn.server.commit.LatestRow;
+import dev.muro.txn.server.commit.PendingEntry;
+import dev.muro.txn.state.UnresolvedPrepare;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
@@ -20,7 +24,6 @@ import dev.muro.txn.state.Command;
 import dev.muro.txn.state.DeltaQueues;
 import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
-import dev.muro.txn.state.WrittenKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -58,47 +61,25 @@ public final class LeaderLog {
     static final Overlay EMPTY = new Overlay(List.of(), 0, 0);
   }
 
-  /**
-   * An unapplied entry.
-   *
-   * @param loggedWrites has the deltas whose results are in {@code writes}
-   * @param visible whether locked reads see the writes: false for a prepare, which keeps its locks
-   * @param unacknowledged true for a commit or prepare, which no client knows of until it is
-   *     applied. The timestamps of such entries rise with their index
-   */
-  private record Entry(
-      long index,
-      int sizeBytes,
-      long timestamp,
-      List<Write> writes,
-      List<Write> loggedWrites,
-      List<StagedSpan> stagedSpans,
-      boolean visible,
-      boolean unacknowledged,
-      @Nullable Call call,
-      @Nullable Response reply) {}
-
   private final GroupContext group;
   private final LocalCopy copy;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(GroupState.COMMAND_CODEC);
   private final PendingWrites pendingWrites;
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final WrittenKeys<Entry> visibleKeys = new WrittenKeys<>();
+  private final KeyStateTable keyStates;
 
-  /** Separate, because they are rarely searched, and so rarely indexed. */
-  private final WrittenKeys<Entry> preparedKeys = new WrittenKeys<>();
-
-  /** One for each of {@link #entries}, in the same order. */
-  private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
+  /** The unapplied commands, in log order. */
+  private final ArrayDeque<PendingEntry> entries = new ArrayDeque<>();
 
   private final VoteHistory voteHistory;
   private boolean capacityPollScheduled;
   private long unappliedBytes;
   private long lastIndex;
+  private long commandCount;
   private long highestVisibleTimestamp;
 
   LeaderLog(GroupContext group, LocalCopy copy, PendingWrites pendingWrites) {
     this.pendingWrites = pendingWrites;
+    keyStates = pendingWrites.getTable();
     this.group = group;
     this.copy = copy;
     voteHistory = new VoteHistory(group.node().getMonotonicNanos(), group.computeHighestVote());
@@ -108,22 +89,16 @@ public final class LeaderLog {
     return voteHistory;
   }
 
-  /**
-   * Appends a commit and answers {@code call} when it is applied. Returns false if rejected.
-   *
-   * @param results the writes of {@code commit}, with the new values in place of deltas
-   */
-  public boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
+  /** Appends a commit and answers {@code call} when it is applied. Returns false if rejected. */
+  public boolean appendCommit(Command.Commit commit, PendingEntry.Writes writes, Call call) {
     checkNotClosed(commit.timestamp());
-    Response reply = new Response.Committed(commit.timestamp());
-    return append(commit, commit.timestamp(), results, commit.writes(), call, reply);
+    return append(commit, commit.timestamp(), writes, call);
   }
 
   /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
   public boolean appendPrepare(Command.Prepare prepare, Call call) {
     checkNotClosed(prepare.timestamp());
-    Response reply = new Response.Prepared(prepare.timestamp());
-    return append(prepare, prepare.timestamp(), prepare.writes(), prepare.writes(), call, reply);
+    return append(prepare, prepare.timestamp(), PendingEntry.Writes.of(prepare.writes()), call);
   }
 
   /**
@@ -135,7 +110,7 @@ public final class LeaderLog {
     long timestamp = resolve.timestamp();
     if (writes instanceof PackedWrites) {
       return append(
-          resolve, timestamp, committed ? writes : List.of(), writes, call, new Response.Done());
+          resolve, timestamp, new PendingEntry.Writes(committed ? writes : List.of(), writes, List.of()), call);
     }
     List<Write> results = new ArrayList<>(writes.size());
     for (Write write : writes) {
@@ -154,17 +129,70 @@ public final class LeaderLog {
         results.add(write);
       }
     }
-    return append(resolve, timestamp, results, writes, call, new Response.Done());
+    return append(resolve, timestamp, new PendingEntry.Writes(results, writes, List.of()), call);
   }
 
   /** Returns the value of {@code key} after every commit whose outcome is in the log. */
   public @Nullable Bytes readLatestValue(Bytes key) {
-    Overlay overlay = findOverlay(KeyRange.ofKey(key));
-    if (!overlay.writes().isEmpty()) {
-      return overlay.writes().getFirst().value();
+    return readLatestRow(key).value();
+  }
+
+  /** As above, with the store's entry if no pending write can still change it. */
+  public LatestRow readLatestRow(Bytes key) {
+    boolean isFinal = true;
+    for (KeyStateTable.Writer writer : keyStates.findCandidates(KeyRange.ofKey(key))) {
+      PendingEntry entry = (PendingEntry) writer;
+      if (entry.isVisible() && isApplied(entry.getIndex())) {
+        continue;
+      }
+      List<Write> results = entry.getWrites().results();
+      int index = entry.isVisible() ? SortedWrites.findIndex(results, key) : -1;
+      if (index >= 0) {
+        return new LatestRow(
+            key, results.get(index).value(), isFinal ? entry.findStoredEntry(index) : null, null);
+      }
+      isFinal = false;
     }
-    Bytes stored = Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).value();
-    return stored == null ? null : group.state().getDeltaQueues().applyQueued(key, stored);
+    LatestRow stored = LatestRow.readStored(group.replica().getStore(), key);
+    // Only a key with an unresolved prepare has queued deltas.
+    return isFinal || stored.value() == null
+        ? stored
+        : new LatestRow(
+            key, group.state().getDeltaQueues().applyQueued(key, stored.value()), null, null);
+  }
+
+  /** Like {@link GroupContext#findPrepares}, with one lookup for each of {@code ranges}. */
+  public List<UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
+    List<UnresolvedPrepare> candidates = new ArrayList<>(0);
+    for (int index = 0; index < ranges.size() && !group.state().getPrepares().isEmpty(); index++) {
+      for (KeyStateTable.Writer writer : keyStates.findCandidates(ranges.get(index))) {
+        UnresolvedPrepare applied =
+            ((PendingEntry) writer).getCommand() instanceof Command.Prepare prepare
+                ? group.state().findPrepare(prepare.id())
+                : null;
+        if (applied != null && ranges.size() > 1) {
+          return group.findPrepares(ranges, timestamp);
+        } else if (applied != null) {
+          candidates.add(applied);
+        }
+      }
+    }
+    return group.selectPrepares(candidates.reversed(), ranges, timestamp);
+  }
+
+  /** Returns the unapplied entries whose results may lie in {@code range}, newest first. */
+  private List<PendingEntry> findVisibleEntries(KeyRange range) {
+    List<PendingEntry> visible = new ArrayList<>(0);
+    for (KeyStateTable.Writer writer : keyStates.findCandidates(range)) {
+      if (writer instanceof PendingEntry entry && isUnappliedResult(entry)) {
+        visible.add(entry);
+      }
+    }
+    return visible;
+  }
+
+  private boolean isUnappliedResult(PendingEntry entry) {
+    return entry.isVisible() && !isApplied(entry.getIndex());
   }
 
   /**
@@ -174,11 +202,11 @@ public final class LeaderLog {
   public BitSet findOverwrittenIndexes(PackedWrites run) {
     BitSet indexes = new BitSet();
     KeyRange range = KeyRange.ofSpan(run.getCoveringSpan());
-    for (Entry entry : entries) {
-      if (!entry.visible() || isApplied(entry.index())) {
+    for (PendingEntry entry : entries) {
+      if (!isUnappliedResult(entry)) {
         continue;
       }
-      List<Write> unapplied = SortedWrites.selectRange(entry.writes(), range);
+      List<Write> unapplied = SortedWrites.selectRange(entry.getWrites().results(), range);
       if (unapplied instanceof PackedWrites packed) {
         run.markCommonKeys(packed, indexes);
       } else {
@@ -197,7 +225,7 @@ public final class LeaderLog {
    * Appends a chunk, and sends {@code reply} when it is applied. Returns false if it was rejected.
    */
   public boolean appendStage(Command.Stage stage, Call call, Response reply) {
-    return append(stage, 0, List.of(), List.of(), call, reply);
+    return append(stage, 0, PendingEntry.Writes.NONE, new Call(answer -> call.sendReply(answer instanceof Response.Done ? reply : answer), group.node().getMonotonicNanos()));
   }
 
   /**
@@ -205,7 +233,7 @@ public final class LeaderLog {
    * rejected.
    */
   public boolean appendCommand(Command command) {
-    return append(command, 0, List.of(), List.of(), null, null);
+    return append(command, 0, PendingEntry.Writes.NONE, null);
   }
 
   /** A follower may already have served a snapshot at the closed timestamp. */
@@ -216,10 +244,8 @@ public final class LeaderLog {
   private boolean append(
       Command command,
       long timestamp,
-      List<Write> writes,
-      List<Write> loggedWrites,
-      @Nullable Call call,
-      @Nullable Response reply) {
+      PendingEntry.Writes writes,
+      @Nullable Call call) {
     Bytes encoded = encoder.encode(command);
     // A resolution takes effect at this leader when it is appended, and so does a lock.
     Urgency urgency =
@@ -239,34 +265,22 @@ public final class LeaderLog {
           case Command.Fence fence -> fence.fence().snapshotBound();
           default -> timestamp;
         });
-    pendingWrites.addEntry(lastIndex, command);
+    commandCount++;
     unappliedBytes += encoded.length();
-    List<StagedSpan> stagedSpans =
-        command instanceof Command.Prepare prepared ? prepared.stagedSpans() : List.of();
-    boolean prepare = command instanceof Command.Prepare;
-    if (!prepare) {
+    PendingEntry entry =
+        new PendingEntry(
+            pendingWrites.describeCommand(command), command, index, timestamp, writes, encoded.length(), call);
+    if (entry.isVisible()) {
       highestVisibleTimestamp = Math.max(highestVisibleTimestamp, timestamp);
     }
-    boolean unacknowledged = prepare || command instanceof Command.Commit;
-    entries.addLast(
-        new Entry(
-            lastIndex,
-            encoded.length(),
-            timestamp,
-            writes,
-            loggedWrites,
-            stagedSpans,
-            !prepare,
-            unacknowledged,
-            call,
-            reply));
-    Entry entry = entries.getLast();
-    registrations.addLast(getKeyIndex(entry).addWrites(entry, writes, !stagedSpans.isEmpty()));
+    entries.addLast(entry);
+    pendingWrites.addEntry(entry);
     return true;
   }
 
-  private WrittenKeys<Entry> getKeyIndex(Entry entry) {
-    return entry.visible() ? visibleKeys : preparedKeys;
+  /** Returns the number of commands that were appended here. */
+  public long getCommandCount() {
+    return commandCount;
   }
 
   /** Returns the index of the last entry appended here, or 0. */
@@ -319,38 +333,41 @@ public final class LeaderLog {
 
   /** Drops the applied entries and answers their calls. */
   void completeAppliedEntries() {
-    pendingWrites.removeApplied(group.replica().getAppliedIndex());
-    while (!entries.isEmpty() && isApplied(entries.getFirst().index())) {
-      Entry entry = entries.removeFirst();
-      unappliedBytes -= entry.sizeBytes();
-      getKeyIndex(entry).removeWrites(registrations.removeFirst());
-      if (entry.call() != null && entry.reply() != null) {
-        entry.call().sendReply(entry.reply());
+    while (!entries.isEmpty() && isApplied(entries.getFirst().getIndex())) {
+      PendingEntry entry = entries.removeFirst();
+      unappliedBytes -= entry.getSizeBytes();
+      pendingWrites.removeApplied(entry);
+      Call call = entry.getCall();
+      if (call != null) {
+        call.sendReply(
+            switch (entry.getCommand()) {
+              case Command.Commit _ -> new Response.Committed(entry.getTimestamp());
+              case Command.Prepare _ -> new Response.Prepared(entry.getTimestamp());
+              default -> new Response.Done();
+            });
       }
     }
   }
 
   /** Ends the term: another leader may still commit the unapplied entries, or discard them. */
   void abandonEntries() {
-    for (Entry entry : entries) {
-      if (entry.call() != null) {
+    for (PendingEntry entry : entries) {
+      Call call = entry.getCall();
+      if (call != null) {
         // An outcome may be sent again, unlike a commit.
-        entry
-            .call()
-            .sendReply(entry.unacknowledged() ? new Response.Unknown() : group.createNotLeader());
+        call.sendReply(entry.isUnacknowledged() ? new Response.Unknown() : group.createNotLeader());
       }
     }
-    entries.forEach(entry -> getKeyIndex(entry).removeWrites(registrations.removeFirst()));
     entries.clear();
   }
 
   /** Returns the lowest timestamp of an unapplied commit or prepare, or Long.MAX_VALUE. */
   long findLowestUnacknowledgedTimestamp() {
-    for (Entry entry : entries) {
-      if (entry.unacknowledged()
-          && !(entry.writes().isEmpty() && entry.stagedSpans().isEmpty())
-          && !isApplied(entry.index())) {
-        return entry.timestamp();
+    for (PendingEntry entry : entries) {
+      if (entry.isUnacknowledged()
+          && !(entry.getWrites().results().isEmpty() && entry.getStagedSpans().isEmpty())
+          && !isApplied(entry.getIndex())) {
+        return entry.getTimestamp();
       }
     }
     return Long.MAX_VALUE;
@@ -359,20 +376,17 @@ public final class LeaderLog {
   /** Returns whether an unapplied commit or prepare up to {@code timestamp} writes there. */
   public boolean hasUnacknowledgedWrite(List<KeyRange> ranges, long timestamp) {
     // This spares a read of a hot key its candidates, since most reads are below all of them.
-    return timestamp >= findLowestUnacknowledgedTimestamp()
-        && (hasUnacknowledgedWrite(visibleKeys, ranges, timestamp)
-            || hasUnacknowledgedWrite(preparedKeys, ranges, timestamp));
-  }
-
-  private boolean hasUnacknowledgedWrite(
-      WrittenKeys<Entry> keyIndex, List<KeyRange> ranges, long timestamp) {
+    if (timestamp < findLowestUnacknowledgedTimestamp()) {
+      return false;
+    }
     for (KeyRange range : ranges) {
-      for (Entry entry : keyIndex.findCandidates(range)) {
-        if (entry.unacknowledged()
-            && entry.timestamp() <= timestamp
-            && !isApplied(entry.index())
-            && (!SortedWrites.selectRange(entry.writes(), range).isEmpty()
-                || entry.stagedSpans().stream()
+      for (KeyStateTable.Writer writer : keyStates.findCandidates(range)) {
+        PendingEntry entry = (PendingEntry) writer;
+        if (entry.isUnacknowledged()
+            && entry.getTimestamp() <= timestamp
+            && !isApplied(entry.getIndex())
+            && (!SortedWrites.selectRange(entry.getWrites().results(), range).isEmpty()
+                || entry.getStagedSpans().stream()
                     .anyMatch(staged -> staged.toRange().overlaps(range)))) {
           return true;
         }
@@ -384,10 +398,8 @@ public final class LeaderLog {
   /** Returns the writes of {@link #findOverlay}, with the unapplied ones that they supersede. */
   public List<Write> listUnappliedWrites(KeyRange range) {
     List<Write> writes = new ArrayList<>();
-    for (Entry entry : visibleKeys.findCandidates(range)) {
-      if (entry.visible() && !isApplied(entry.index())) {
-        writes.addAll(SortedWrites.selectRange(entry.writes(), range));
-      }
+    for (PendingEntry entry : findVisibleEntries(range)) {
+      writes.addAll(SortedWrites.selectRange(entry.getWrites().results(), range));
     }
     return writes;
   }
@@ -403,11 +415,11 @@ public final class LeaderLog {
     }
     List<Bytes> deltas = new ArrayList<>(queues.copyQueued(key, Long.MAX_VALUE).values());
     KeyRange range = KeyRange.ofKey(key);
-    for (Entry entry : visibleKeys.findCandidates(range)) {
-      if (isApplied(entry.index()) || SortedWrites.selectRange(entry.writes(), range).isEmpty()) {
+    for (PendingEntry entry : findVisibleEntries(range)) {
+      if (SortedWrites.selectRange(entry.getWrites().results(), range).isEmpty()) {
         continue;
       }
-      List<Write> logged = SortedWrites.selectRange(entry.loggedWrites(), range);
+      List<Write> logged = SortedWrites.selectRange(entry.getWrites().operands(), range);
       if (logged.size() != 1 || !logged.getFirst().isDelta() || deltas.size() == maxCount) {
         return null;
       }
@@ -422,11 +434,11 @@ public final class LeaderLog {
    */
   public boolean hasUnorderedDeltas(KeyRange range) {
     Set<Bytes> keys = new HashSet<>();
-    for (Entry entry : visibleKeys.findCandidates(range)) {
-      if (isApplied(entry.index()) || entry.loggedWrites() instanceof PackedWrites) {
+    for (PendingEntry entry : findVisibleEntries(range)) {
+      if (entry.getWrites().operands() instanceof PackedWrites) {
         continue;
       }
-      for (Write write : SortedWrites.selectRange(entry.loggedWrites(), range)) {
+      for (Write write : SortedWrites.selectRange(entry.getWrites().operands(), range)) {
         if (write.isDelta()
             && (!keys.add(write.key())
                 || group.state().getDeltaQueues().countQueued(write.key()) > 0)) {
@@ -442,24 +454,22 @@ public final class LeaderLog {
     NavigableMap<Bytes, Write> newest = null;
     long index = 0;
     long timestamp = 0;
-    for (Entry entry : visibleKeys.findCandidates(range)) {
-      if (isApplied(entry.index())) {
-        break;
-      }
+    for (KeyStateTable.Writer writer : keyStates.findCandidates(range)) {
+      PendingEntry entry = (PendingEntry) writer;
       List<Write> writes =
-          entry.visible() ? SortedWrites.selectRange(entry.writes(), range) : List.of();
+          isUnappliedResult(entry) ? SortedWrites.selectRange(entry.getWrites().results(), range) : List.of();
       if (writes.isEmpty()) {
         continue;
       }
       if (range.end() == null) {
-        return new Overlay(writes, entry.index(), entry.timestamp());
+        return new Overlay(writes, entry.getIndex(), entry.getTimestamp());
       }
       newest = newest == null ? new TreeMap<>() : newest;
       for (Write write : writes) {
         newest.putIfAbsent(write.key(), write);
       }
-      index = Math.max(index, entry.index());
-      timestamp = Math.max(timestamp, entry.timestamp());
+      index = Math.max(index, entry.getIndex());
+      timestamp = Math.max(timestamp, entry.getTimestamp());
     }
     return newest == null
         ? Overlay.EMPTY

@@ -1,5 +1,6 @@
 package dev.muro.txn.state;
 
+import dev.muro.storage.mvcc.EvaluatedPuts;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
@@ -94,7 +95,6 @@ public final class GroupState {
   private final Map<CommitId, UnresolvedPrepare> prepares = new LinkedHashMap<>();
   private final Map<CommitId, RetainedOutcome> retainedOutcomes = new LinkedHashMap<>();
   private final Set<CommitId> refusals = new LinkedHashSet<>();
-  private final WrittenKeys<UnresolvedPrepare> preparedKeys = new WrittenKeys<>();
   private final List<MergedGroup> mergedGroups = new ArrayList<>();
   private final DeltaQueues deltaQueues;
   private final StagedWrites stagedWrites;
@@ -177,19 +177,6 @@ public final class GroupState {
   /** Returns the unresolved prepares, as a view. */
   public Collection<UnresolvedPrepare> getPrepares() {
     return prepares.values();
-  }
-
-  /** Returns, in log order, the unresolved prepares that write to {@code ranges} and maybe more. */
-  public Collection<UnresolvedPrepare> findCandidatePrepares(List<KeyRange> ranges) {
-    if (!preparedKeys.mayOverlapAny(ranges)) {
-      return List.of();
-    }
-    if (ranges.size() > 1) {
-      return prepares.values();
-    }
-    List<UnresolvedPrepare> candidates = new ArrayList<>();
-    preparedKeys.findCandidates(ranges.getFirst()).forEach(candidates::add);
-    return candidates.reversed();
   }
 
   public @Nullable UnresolvedPrepare findPrepare(CommitId id) {
@@ -405,9 +392,6 @@ public final class GroupState {
   private void addPrepare(UnresolvedPrepare prepare) {
     UnresolvedPrepare replaced = prepares.put(prepare.getCommand().id(), prepare);
     Invariants.check(replaced == null, "the log holds a prepare twice");
-    prepare.registration =
-        preparedKeys.addWrites(
-            prepare, prepare.getCommand().writes(), prepare.getCommand().hasStagedWrites());
     deltaQueues.addPrepare(prepare.getCommand());
   }
 
@@ -447,6 +431,8 @@ public final class GroupState {
       Mvcc.delete(batch, write.key(), timestamp);
     } else if (write.kind() == Write.Kind.INSERT) {
       Mvcc.insert(batch, write.key(), timestamp, value);
+    } else if (write.kind() == Write.Kind.EVALUATED) {
+      EvaluatedPuts.storePut(batch, write.key(), value);
     } else if (!write.isDelta()) {
       Mvcc.put(batch, write.key(), timestamp, value, limits.collectionThreshold());
     }
@@ -458,7 +444,6 @@ public final class GroupState {
     if (prepare == null) {
       return;
     }
-    preparedKeys.removeWrites(Objects.requireNonNull(prepare.registration));
     if (resolve.timestamp() == Request.Resolve.ABORTED) {
       stagedWrites.discardChunks(id.transaction(), batch);
     } else if (prepare.getCommand().hasStagedWrites()) {

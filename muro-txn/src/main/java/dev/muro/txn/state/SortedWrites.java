@@ -29,6 +29,12 @@ public final class SortedWrites {
     return writes.subList(startIndex, end == null ? startIndex + 1 : findCeilingIndex(writes, end));
   }
 
+  /** Returns the index of the write of {@code key}, or -1. */
+  public static int findIndex(List<Write> writes, Bytes key) {
+    int index = findCeilingIndex(writes, key);
+    return index < writes.size() && getKey(writes, index).equals(key) ? index : -1;
+  }
+
   /** Returns whether any of {@code ranges} contains a written key. */
   public static boolean overlapsAny(List<Write> writes, List<KeyRange> ranges) {
     for (KeyRange range : ranges) {

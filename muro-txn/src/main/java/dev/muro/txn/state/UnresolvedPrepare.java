@@ -12,9 +12,6 @@ public final class UnresolvedPrepare {
   private long raisedTimestamp;
   private @Nullable Long outcomeTimestamp;
 
-  /** Set by {@link GroupState} when it indexes the writes. */
-  WrittenKeys.@Nullable Registration<UnresolvedPrepare> registration;
-
   UnresolvedPrepare(Command.Prepare command, long index, long appliedNanos) {
     this.command = command;
     this.index = index;

@@ -1,5 +1,7 @@
 package dev.muro.txn.server.commit;
 
+import dev.muro.common.ClusterFeature;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -136,7 +138,7 @@ public final class CommitService {
             PartLocks.chainLocks(partLocks.listLocks(), listChainedKeys(request)), escalated);
     boolean isNarrowed = locks.hasFieldReaders();
     List<Lock> requested = isNarrowed ? narrowLocks(whole, request) : whole;
-    long lastIndex = log.getLastIndex();
+    long commandCount = log.getCommandCount();
     List<KeyRange> ranges = PartLocks.listRanges(requested);
     if (!admitCommit(request, ranges, call)) {
       return;
@@ -149,7 +151,7 @@ public final class CommitService {
         call,
         () -> {
           if (isNarrowed
-              && log.getLastIndex() != lastIndex
+              && log.getCommandCount() != commandCount
               && !narrowLocks(whole, request).equals(requested)) {
             // The writes replace other values than before the wait.
             commit(request, escalated, call);
@@ -283,7 +285,8 @@ public final class CommitService {
     }
     List<Write> writes =
         part.writes() instanceof PackedWrites ? part.writes() : new ArrayList<>(part.writes());
-    Condition failed = reader.applyConditions(part, writes);
+    CommitRows rows = new CommitRows(log);
+    Condition failed = reader.applyConditions(part, writes, rows);
     Bytes failedKey = failed == null ? null : failed.key();
     List<Write> results = null;
     if (failedKey == null && writes instanceof PackedWrites packed) {
@@ -292,7 +295,7 @@ public final class CommitService {
       writes = check.writes();
     } else if (failedKey == null) {
       results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
-      failedKey = admission.admitDeltas(part, holder, results);
+      failedKey = admission.admitDeltas(part, holder, rows, results);
     }
 
     if (failedKey != null) {
@@ -314,7 +317,11 @@ public final class CommitService {
       if (timestamp > request.maxTimestamp()) {
         waiter.replyWithoutEntry(new Response.Refused(), 0, 0, holder, call);
       } else if (request.participants().isEmpty()) {
-        appendCommit(request, timestamp, writes, results, holder, call);
+        if (appendCommit(request.id(), timestamp, writes, results, rows, call)) {
+          locks.releaseHolder(holder);
+        } else {
+          call.sendReply(group.createNotLeader());
+        }
       } else {
         appendPrepare(request, timestamp, writes, partLocks, holder, call);
       }
@@ -348,33 +355,53 @@ public final class CommitService {
         new Response.Committed(timestamp), dependencyIndex, timestamp, holder, call);
   }
 
-  /** {@code results} has the new values in place of deltas, or is null for packed writes. */
-  private void appendCommit(
-      Request.Commit request,
+  /**
+   * Returns false if the log rejects the commit.
+   *
+   * @param results the new values in place of the deltas of {@code writes}, or null if those are
+   *     packed
+   */
+  private boolean appendCommit(
+      CommitId id,
       long timestamp,
       List<Write> writes,
       @Nullable List<Write> results,
-      LockHolder holder,
+      CommitRows rows,
       Call call) {
-    if (results != null) {
-      writes.replaceAll(
-          write ->
-              write.isDelta()
-                  ? new Write(
-                      write.key(),
-                      group.transformer().stripConditions(write.getDelta()),
-                      Write.Kind.DELTA)
-                  : write);
-    }
-    if (log.appendCommit(
-        new Command.Commit(request.id(), timestamp, writes),
-        results == null ? writes : results,
+    List<Write> logged = results == null ? writes : evaluateWrites(timestamp, writes, results, rows);
+    if (!log.appendCommit(
+        new Command.Commit(id, timestamp, logged),
+        results == null
+            ? PendingEntry.Writes.of(writes)
+            : new PendingEntry.Writes(results, writes, logged),
         call)) {
-      prepares.getReservations().commitDeltas(writes, request.id(), timestamp);
-      locks.releaseHolder(holder);
-      return;
+      return false;
     }
-    call.sendReply(group.createNotLeader());
+    prepares.getReservations().commitDeltas(writes, id, timestamp);
+    return true;
+  }
+
+  /** Returns {@code writes} as the log gets them. The replicas read only for the unevaluated ones. */
+  private List<Write> evaluateWrites(
+      long timestamp, List<Write> writes, List<Write> results, CommitRows rows) {
+    boolean mayEvaluate =
+        writes.size() <= CommitRows.MAX_ROW_COUNT && node.isActive(ClusterFeature.EVALUATED_WRITES);
+    long threshold = group.getLimits().collectionThreshold();
+    List<Write> logged = new ArrayList<>(writes.size());
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      Write evaluated =
+          mayEvaluate ? rows.tryEvaluate(results.get(index), timestamp, threshold) : null;
+      if (evaluated != null) {
+        logged.add(evaluated);
+      } else if (write.isDelta()) {
+        Bytes delta = group.transformer().stripConditions(write.getDelta());
+        logged.add(new Write(write.key(), delta, Write.Kind.DELTA));
+      } else {
+        logged.add(write);
+      }
+    }
+    return logged;
   }
 
   private void appendPrepare(

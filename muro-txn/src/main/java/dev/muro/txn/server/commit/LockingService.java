@@ -196,8 +196,9 @@ public final class LockingService {
             call.sendReply(new Response.ConditionFailed(excessKey));
             return;
           }
-          Bytes failedKey = findFailedKey(part);
-          failedKey = failedKey == null ? admission.admitDeltas(part, holder, null) : failedKey;
+          CommitRows rows = new CommitRows(log);
+          Bytes failedKey = findFailedKey(part, rows);
+          failedKey = failedKey == null ? admission.admitDeltas(part, holder, rows, null) : failedKey;
           if (failedKey != null) {
             if (!admission.retryIfUncertain(
                 part,
@@ -272,9 +273,9 @@ public final class LockingService {
             () -> call.sendReply(new Response.Declined(key, value)));
   }
 
-  private @Nullable Bytes findFailedKey(CommitPart part) {
+  private static @Nullable Bytes findFailedKey(CommitPart part, CommitRows rows) {
     for (Condition condition : part.conditions()) {
-      if (condition.present() == (log.readLatestValue(condition.key()) == null)) {
+      if (condition.present() == (rows.readRow(condition.key()).value() == null)) {
         return condition.key();
       }
     }

@@ -1,38 +1,42 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.common.Bytes;
+import java.util.HashMap;
+import dev.muro.common.Invariants;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.state.KeyStateTable;
+import java.util.Map;
 import dev.muro.txn.protocol.MirrorBatch;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-
-/** A multiset of written keys and spans, which one thread changes and any thread may search. */
+/** The keys that a direct read must avoid. One thread changes them, and any may search. */
 public final class PendingKeys {
-
-  private final KeyMultiset keys = new KeyMultiset();
-  private final List<KeyRange> spans = new CopyOnWriteArrayList<>();
+  private final KeyStateTable table = new KeyStateTable();
+  private final Map<Long, KeyStateTable.Writer> writersById = new HashMap<>(0);
 
   /** No client can know of a write above this timestamp that the store lacks. */
   private volatile long votedTimestamp = Long.MAX_VALUE;
+
+  /** Returns the table, to which a leader adds its log entries directly. */
+  KeyStateTable getTable() {
+    return table;
+  }
 
   void setVotedTimestamp(long timestamp) {
     votedTimestamp = timestamp;
   }
 
+  /** Adds {@code write}, whose identifier no other pending write may have. */
   public void addWrite(MirrorBatch.PendingWrite write) {
-    for (Bytes key : write.keys()) {
-      keys.addKey(key, write.timestamp());
-    }
-    if (!write.spans().isEmpty()) {
-      spans.addAll(write.spans());
-    }
+    KeyStateTable.Writer writer = new KeyStateTable.Writer(write);
+    Invariants.check(
+        writersById.put(write.id(), writer) == null, "write %s is already pending", write.id());
+    table.addWriter(writer);
   }
 
+  /** Removes {@code write} if it is pending. */
   public void removeWrite(MirrorBatch.PendingWrite write) {
-    for (Bytes key : write.keys()) {
-      keys.removeKey(key, write.timestamp());
+    KeyStateTable.Writer writer = writersById.remove(write.id());
+    if (writer != null) {
+      table.removeWriter(writer);
     }
-    write.spans().forEach(spans::remove);
   }
 
   /**
@@ -40,8 +44,7 @@ public final class PendingKeys {
    * On another thread, a concurrent change can cause a false positive.
    */
   public boolean blocksRead(KeyRange range, long timestamp) {
-    return keys.mayOverlapRange(range, Math.max(timestamp, votedTimestamp))
-        || (!spans.isEmpty() && spans.stream().anyMatch(range::overlaps));
+    return table.hasWriteUpTo(range, Math.max(timestamp, votedTimestamp));
   }
 
   /** Like {@link #blocksRead} for writes at any timestamp. */

@@ -1,29 +1,29 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.common.Bytes;
-import dev.muro.txn.protocol.CommitId;
-import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
-import dev.muro.txn.protocol.StagedSpan;
-import dev.muro.txn.protocol.Write;
-import dev.muro.txn.state.Command;
-import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import dev.muro.common.Bytes;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import dev.muro.txn.state.Command;
+import dev.muro.txn.protocol.CommitId;
+import java.util.HashMap;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.state.KeyStateTable;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.muro.txn.protocol.StagedSpan;
+import dev.muro.txn.state.UnresolvedPrepare;
+import dev.muro.txn.protocol.Write;
+import static java.util.Objects.requireNonNull;
+import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
 
-/**
- * The keys whose writes have a timestamp and may be missing from the store: those of a commit until
- * it is applied, and those of a prepare until its outcome is.
- */
+/** Keeps a leader's {@link PendingEntry}s in its {@link KeyStateTable}, and tells its mirrors. */
 public final class PendingWrites {
   /** More writes than this are tracked as one span. */
   private static final int MAX_TRACKED_KEY_COUNT = 64;
+
+  private static final PendingWrite NO_KEYS = new PendingWrite(0, 0, List.of(), List.of());
 
   /** Learns of each change, in the task that makes it. */
   public interface Listener {
@@ -32,24 +32,32 @@ public final class PendingWrites {
     void onWriteRemoved(long id);
   }
 
-  /** {@code write} ends when the entry at {@code index} is applied. */
-  private record Release(long index, PendingWrite write) {}
-
-  private record UnappliedPrepare(long index, long timestamp) {}
-
-  private final ArrayDeque<UnappliedPrepare> unappliedPrepares = new ArrayDeque<>();
+  private final ArrayDeque<PendingEntry> unappliedPrepares = new ArrayDeque<>();
   private final PendingKeys keys = new PendingKeys();
-  private final Map<CommitId, PendingWrite> unresolved = new LinkedHashMap<>();
-  private final ArrayDeque<Release> releases = new ArrayDeque<>();
+  private final KeyStateTable table = keys.getTable();
+
+  /** The prepares whose outcome is not applied. */
+  private final Map<CommitId, PendingEntry> prepares = new HashMap<>();
+
   private @Nullable Listener listener;
   private long lastId;
 
-  /** Starts with the applied {@code prepares} of earlier terms. */
-  public PendingWrites(Collection<UnresolvedPrepare> prepares) {
+  /** Starts with the applied {@code inheritedPrepares} of earlier terms. */
+  public PendingWrites(Collection<UnresolvedPrepare> inheritedPrepares) {
     keys.setVotedTimestamp(0);
-    for (UnresolvedPrepare inherited : prepares) {
-      Command.Prepare command = inherited.getCommand();
-      unresolved.put(command.id(), addWrites(0, 0, command.writes(), command.stagedSpans()));
+    for (UnresolvedPrepare inherited : inheritedPrepares) {
+      Command.Prepare prepare = inherited.getCommand();
+      PendingEntry entry =
+          new PendingEntry(
+              describeWrites(0, prepare.writes(), prepare.stagedSpans()),
+              prepare,
+              0,
+              prepare.timestamp(),
+              PendingEntry.Writes.of(prepare.writes()),
+              0,
+              null);
+      prepares.put(prepare.id(), entry);
+      table.addWriter(entry);
     }
   }
 
@@ -57,36 +65,32 @@ public final class PendingWrites {
     return keys;
   }
 
+  /** Returns the table, all of whose writers are {@link PendingEntry}s. */
+  public KeyStateTable getTable() {
+    return table;
+  }
+
   public void setListener(Listener listener) {
     this.listener = listener;
   }
 
+  /** Returns the writes that the listener has been told of, and whose removal it will be. */
   public List<PendingWrite> listWrites() {
-    return Stream.concat(unresolved.values().stream(), releases.stream().map(Release::write))
+    return table.listWriters().stream()
+        .filter(writer -> !(((PendingEntry) writer).getCommand() instanceof Command.Resolve))
+        .map(KeyStateTable.Writer::getPendingWrite)
         .toList();
   }
 
-  /** Must be called in the task of the node loop that chose the timestamp of {@code command}. */
-  public void addEntry(long index, Command command) {
-    switch (command) {
-      case Command.Commit commit ->
-          releases.add(
-              new Release(index, addWrites(index, commit.timestamp(), commit.writes(), List.of())));
-      case Command.Prepare prepare -> {
-        unresolved.put(
-            prepare.id(),
-            addWrites(index, prepare.timestamp(), prepare.writes(), prepare.stagedSpans()));
-        unappliedPrepares.add(new UnappliedPrepare(index, prepare.timestamp()));
-      }
-      case Command.Resolve resolve -> {
-        PendingWrite write = unresolved.remove(resolve.id());
-        if (write != null) {
-          releases.add(new Release(index, write));
-        }
-      }
+  /** Returns the keys of the entry for {@code command}. An outcome has those of its prepare. */
+  public PendingWrite describeCommand(Command command) {
+    return switch (command) {
+      case Command.Commit commit -> describeWrites(commit.timestamp(), commit.writes(), List.of());
+      case Command.Prepare prepare ->
+          describeWrites(prepare.timestamp(), prepare.writes(), prepare.stagedSpans());
+      case Command.Resolve resolve -> requireNonNull(prepares.get(resolve.id())).getPendingWrite();
       case Command.Clear clear ->
-          releases.add(
-              new Release(index, addRanges(index, 0, List.of(), KeyRange.ofSpans(clear.spans()))));
+          new PendingWrite(++lastId, 0, List.of(), KeyRange.ofSpans(clear.spans()));
       // These change no user key, or only those of an unresolved prepare.
       case Command.Refuse _,
           Command.RaiseVote _,
@@ -97,50 +101,61 @@ public final class PendingWrites {
           Command.ApplyStaged _,
           Command.DiscardStaged _,
           Command.HoldLocks _,
-          Command.ReleaseLocks _ -> {}
+          Command.ReleaseLocks _ ->
+          NO_KEYS;
+    };
+  }
+
+  /** Must be called in the task of the node loop that chose the timestamp of {@code entry}. */
+  public void addEntry(PendingEntry entry) {
+    table.addWriter(entry);
+    if (entry.getCommand() instanceof Command.Prepare prepare) {
+      prepares.put(prepare.id(), entry);
+      unappliedPrepares.add(entry);
+    }
+    if (listener != null && hasKeys(entry) && !(entry.getCommand() instanceof Command.Resolve)) {
+      listener.onWriteAdded(entry.getIndex(), entry.getPendingWrite());
     }
   }
 
   /** Must be called in the task that applies {@code index}, since a vote can follow at once. */
   public void recordApplied(long index) {
-    while (!unappliedPrepares.isEmpty() && unappliedPrepares.getFirst().index() <= index) {
-      keys.setVotedTimestamp(unappliedPrepares.removeFirst().timestamp());
+    while (!unappliedPrepares.isEmpty() && unappliedPrepares.getFirst().getIndex() <= index) {
+      keys.setVotedTimestamp(unappliedPrepares.removeFirst().getTimestamp());
     }
   }
 
-  /** Removes the writes that the store has once it holds the entries up to {@code appliedIndex}. */
-  public void removeApplied(long appliedIndex) {
-    while (!releases.isEmpty() && releases.getFirst().index() <= appliedIndex) {
-      PendingWrite write = releases.removeFirst().write();
-      keys.removeWrite(write);
+  /** Removes the writes that the store has now that {@code entry} is applied. */
+  public void removeApplied(PendingEntry entry) {
+    if (entry.getCommand() instanceof Command.Resolve resolve) {
+      table.removeWriter(requireNonNull(prepares.remove(resolve.id())));
+    }
+    if (entry.isVisible() && hasKeys(entry)) {
+      table.removeWriter(entry);
       if (listener != null) {
-        listener.onWriteRemoved(write.id());
+        listener.onWriteRemoved(entry.getPendingWrite().id());
       }
     }
   }
 
-  private PendingWrite addWrites(
-      long index, long timestamp, List<Write> writes, List<StagedSpan> stagedSpans) {
+  private static boolean hasKeys(PendingEntry entry) {
+    return !entry.getPendingWrite().keys().isEmpty() || !entry.getPendingWrite().spans().isEmpty();
+  }
+
+  private PendingWrite describeWrites(
+      long timestamp, List<Write> writes, List<StagedSpan> stagedSpans) {
     if (writes.size() <= MAX_TRACKED_KEY_COUNT && stagedSpans.isEmpty()) {
       List<Bytes> writtenKeys = new ArrayList<>(writes.size());
-      writes.forEach(write -> writtenKeys.add(write.key()));
-      return addRanges(index, timestamp, writtenKeys, List.of());
+      for (Write write : writes) {
+        writtenKeys.add(write.key());
+      }
+      return new PendingWrite(++lastId, timestamp, writtenKeys, List.of());
     }
     List<KeyRange> covering = new ArrayList<>();
     stagedSpans.forEach(staged -> covering.add(staged.toRange()));
     if (!writes.isEmpty()) {
       covering.add(new KeyRange(writes.getFirst().key(), writes.getLast().key().successor()));
     }
-    return addRanges(index, timestamp, List.of(), covering);
-  }
-
-  private PendingWrite addRanges(
-      long index, long timestamp, List<Bytes> writtenKeys, List<KeyRange> spans) {
-    PendingWrite write = new PendingWrite(++lastId, timestamp, writtenKeys, spans);
-    keys.addWrite(write);
-    if (listener != null) {
-      listener.onWriteAdded(index, write);
-    }
-    return write;
+    return new PendingWrite(++lastId, timestamp, List.of(), covering);
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.txn.server.delta;
 
+import dev.muro.txn.server.commit.CommitRows;
+import dev.muro.txn.server.commit.LatestRow;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -68,21 +70,25 @@ public final class DeltaAdmission {
    * @param results if not null, a copy of the writes, whose deltas are replaced with the new values
    */
   public @Nullable Bytes admitDeltas(
-      CommitPart part, LockHolder holder, @Nullable List<Write> results) {
+      CommitPart part, LockHolder holder, CommitRows rows, @Nullable List<Write> results) {
     for (int index = 0; index < part.writes().size(); index++) {
       Write write = part.writes().get(index);
       boolean reserved = write.isDelta() && reservations.isReserved(holder, write);
       if (!write.isDelta() || (reserved && results == null)) {
         continue;
       }
-      Bytes value = log.readLatestValue(write.key());
+      LatestRow row = rows.readRow(write.key());
+      Bytes value = row.value();
       if (value == null
-          || !(reserved || (!isBlocked(write, holder) && reservations.admitsDelta(write, value)))) {
+          || !(reserved || (!isBlocked(write, holder) && reservations.admitsDelta(write, row)))) {
         return write.key();
       }
       if (results != null) {
-        results.set(
-            index, new Write(write.key(), group.transformer().applyDelta(value, write.getDelta())));
+        Bytes result =
+            row.deltaResult() == null
+                ? group.transformer().applyDelta(value, write.getDelta())
+                : row.deltaResult();
+        results.set(index, new Write(write.key(), result));
       }
     }
     return null;
@@ -149,7 +155,7 @@ public final class DeltaAdmission {
   /** A lock wait reports a stuck prepare, and ends for a delta that can overlap no other. */
   private boolean mayWaitUnlocked(Write delta) {
     return reservations.canOverlap(delta)
-        && group.findPrepares(List.of(KeyRange.ofKey(delta.key())), Long.MAX_VALUE).stream()
+        && log.findPrepares(List.of(KeyRange.ofKey(delta.key())), Long.MAX_VALUE).stream()
             .noneMatch(prepare -> prepares.isStuck(prepare.getCommand().id().transaction()));
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.delta;
 
+import dev.muro.txn.server.commit.LatestRow;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -74,6 +75,15 @@ public final class DeltaReservations {
   public DeltaReservations(GroupContext group) {
     this.group = group;
     emptyEscrow = group.transformer().createEscrow();
+  }
+
+  /** As below, for a {@code row} that exists. */
+  boolean admitsDelta(Write delta, LatestRow row) {
+    Bytes value = requireNonNull(row.value());
+    return (row.deltaResult() != null
+            && value.length() <= MAX_VALUE_BYTES
+            && (escrows.isEmpty() || !escrows.containsKey(delta.key())))
+        || admitsDelta(delta, value);
   }
 
   /** Returns whether {@code delta} is safe on {@code value}, the key's latest committed value. */

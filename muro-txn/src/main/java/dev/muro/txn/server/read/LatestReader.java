@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.txn.server.commit.CommitRows;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -128,16 +129,18 @@ public final class LatestReader {
    *
    * @return the first condition that does not hold, or null
    */
-  public @Nullable Condition applyConditions(CommitPart part, List<Write> writes) {
+  public @Nullable Condition applyConditions(CommitPart part, List<Write> writes, CommitRows rows) {
     long transformedBytes = 0;
     for (Condition condition : part.conditions()) {
-      Bytes value = log.readLatestValue(condition.key());
+      Bytes value = rows.readRow(condition.key()).value();
       if ((value != null) != condition.present()) {
         return condition;
       }
       if (value == null && !(writes instanceof PackedWrites)) {
-        SortedWrites.selectRange(writes, KeyRange.ofKey(condition.key()))
-            .replaceAll(LatestReader::markInsert);
+        int index = SortedWrites.findIndex(writes, condition.key());
+        if (index >= 0) {
+          writes.set(index, new Write(condition.key(), writes.get(index).value(), Write.Kind.INSERT));
+        }
       } else if (value != null && condition.operation() != null) {
         transformedBytes += value.length();
         Bytes result =
@@ -152,10 +155,6 @@ public final class LatestReader {
       }
     }
     return null;
-  }
-
-  private static Write markInsert(Write write) {
-    return new Write(write.key(), write.value(), Write.Kind.INSERT);
   }
 
   /**

@@ -76,7 +76,7 @@ public final class LeaderSnapshots {
       readWhenClosed(request, mode, request.timestamp(), request.timestamp(), call, retry);
       return;
     }
-    List<UnresolvedPrepare> present = group.findPrepares(ranges, Long.MAX_VALUE);
+    List<UnresolvedPrepare> present = log.findPrepares(ranges, Long.MAX_VALUE);
     if (mode == SnapshotMode.PICK && present.size() == 1) {
       tryReadBelowPrepare(request, ranges, present.getFirst().getCommand(), call);
     }
@@ -163,7 +163,7 @@ public final class LeaderSnapshots {
       return;
     }
     awaitFreshTimestamp(
-        group.findPrepares(ranges, Long.MAX_VALUE),
+        log.findPrepares(ranges, Long.MAX_VALUE),
         call,
         (freshTimestamp, _) -> call.sendReply(reply.apply(freshTimestamp)));
   }
@@ -193,7 +193,7 @@ public final class LeaderSnapshots {
     }
     List<KeyRange> undecidedRanges = new ArrayList<>(0);
     if (!request.lateSpans().isEmpty()) {
-      for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
+      for (UnresolvedPrepare prepare : log.findPrepares(ranges, Long.MAX_VALUE)) {
         // A prepare above the bound had no vote at the covered time, so it was not acknowledged.
         if (!hasOutcome(prepare)
             && prepare.getCommand().timestamp() <= timestamp
@@ -261,7 +261,7 @@ public final class LeaderSnapshots {
     List<UnresolvedPrepare> awaited = new ArrayList<>();
     List<KeyRange> stuckRanges = new ArrayList<>(0);
     Set<GroupId> stuckParticipants = new LinkedHashSet<>();
-    for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
+    for (UnresolvedPrepare prepare : log.findPrepares(ranges, Long.MAX_VALUE)) {
       if (isReported.test(prepare)) {
         stuckRanges.addAll(coverWrites(prepare.getCommand()));
         stuckParticipants.addAll(prepare.getCommand().participants());
@@ -297,7 +297,7 @@ public final class LeaderSnapshots {
 
   /** Answers a follower with the index at which it has every write up to {@code timestamp}. */
   public void closeTimestamp(long timestamp, Call call) {
-    if (isAnyStuck(group.findPrepares(group.listOwnedRanges(), timestamp))) {
+    if (isAnyStuck(log.findPrepares(group.listOwnedRanges(), timestamp))) {
       // The follower redirects its read to this leader, which waits only on the keys of the read.
       call.sendReply(new Response.Waiting(true));
       return;
@@ -383,9 +383,9 @@ public final class LeaderSnapshots {
             // The request for the ceiling is lost if the log rejected it.
             () ->
                 group.getLimits().ceiling() < timestamp
-                    || isAnyStuck(group.findPrepares(ranges, timestamp)),
+                    || isAnyStuck(log.findPrepares(ranges, timestamp)),
             () -> {
-              List<UnresolvedPrepare> prepares = group.findPrepares(ranges, timestamp);
+              List<UnresolvedPrepare> prepares = log.findPrepares(ranges, timestamp);
               if (prepares.isEmpty()) {
                 next.accept(prepares);
                 return;

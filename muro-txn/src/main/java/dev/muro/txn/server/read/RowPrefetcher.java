@@ -69,7 +69,7 @@ public final class RowPrefetcher {
             .map(RowPrefetcher::listWrites)
             .filter(writes -> writes.size() <= MAX_KEY_COUNT)
             .flatMap(List::stream)
-            .filter(write -> write.kind() != Write.Kind.INSERT)
+            .filter(write -> write.kind() != Write.Kind.INSERT && write.kind() != Write.Kind.EVALUATED)
             .map(Write::key),
         () -> pendingBatchCount--);
   }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.txn.server.LeaderLog;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.txn.protocol.Request;
@@ -24,13 +25,15 @@ public final class SharedReads {
   private static final int MIN_PREPARE_COUNT = 4;
 
   private final GroupContext group;
+  private final LeaderLog log;
   private final BiConsumer<Request.SnapshotRead, Call> executor;
 
   /** The calls that await the next execution of each recently executed request. */
   private final Map<Request.SnapshotRead, List<Call>> callsByRequest = new HashMap<>();
 
-  public SharedReads(GroupContext group, BiConsumer<Request.SnapshotRead, Call> executor) {
+  public SharedReads(GroupContext group, LeaderLog log, BiConsumer<Request.SnapshotRead, Call> executor) {
     this.group = group;
+    this.log = log;
     this.executor = executor;
   }
 
@@ -42,7 +45,7 @@ public final class SharedReads {
       return;
     }
     if (isSmall
-        && group.findPrepares(request.listRanges(), Long.MAX_VALUE).size() >= MIN_PREPARE_COUNT) {
+        && log.findPrepares(request.listRanges(), Long.MAX_VALUE).size() >= MIN_PREPARE_COUNT) {
       startInterval(request);
     }
     executor.accept(request, call);

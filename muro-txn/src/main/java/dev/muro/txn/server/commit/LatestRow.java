@@ -1,0 +1,23 @@
+package dev.muro.txn.server.commit;
+
+import dev.muro.common.Bytes;
+import dev.muro.storage.mvcc.EvaluatedPuts;
+import dev.muro.storage.mvcc.Mvcc;
+import org.jspecify.annotations.Nullable;
+import dev.muro.storage.StoreReader;
+/**
+ * A key after every commit whose outcome is in the leader's log.
+ *
+ * @param storedEntry what the store then holds. It is null if that is nothing, or if it is unknown
+ *     or can still change, as behind a prepare
+ * @param deltaResult {@code value} after the delta of the commit that has read this row, if that
+ *     delta is known to be admissible while no other is pending
+ */
+public record LatestRow(
+    Bytes key, @Nullable Bytes value, @Nullable Bytes storedEntry, @Nullable Bytes deltaResult) {
+  /** Reads {@code key}, which is right only if it has no pending write. */
+  public static LatestRow readStored(StoreReader store, Bytes key) {
+    Bytes entry = EvaluatedPuts.readNewestEntry(store, key);
+    return new LatestRow(key, entry == null ? null : Mvcc.decodeNewestValue(entry), entry, null);
+  }
+}
