@@ -1,5 +1,7 @@
 package dev.muro.sim;
 
+import dev.muro.common.Membership;
+import dev.muro.common.NodeInfo;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -72,12 +74,12 @@ public final class KvCluster {
 
   /** Starts a cluster of another size, whose sites from 3 on are all distant. */
   public KvCluster(long seed, WorkloadObserver observer, int siteCount) {
-    this(seed, observer, siteCount, 2, StagingLimits.DEFAULT, CachePolicy.DEFAULT);
+    this(seed, observer, ClusterTopology.createUniform(siteCount, 2), StagingLimits.DEFAULT, CachePolicy.DEFAULT);
   }
 
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
   public KvCluster(long seed, StagingLimits stagingLimits) {
-    this(seed, WorkloadObserver.NONE, SITE_COUNT, 2, stagingLimits, CachePolicy.DEFAULT);
+    this(seed, WorkloadObserver.NONE, ClusterTopology.createUniform(SITE_COUNT, 2), stagingLimits, CachePolicy.DEFAULT);
   }
 
   /** Makes each miss of a row cache wait for the disk, also after a restart. */
@@ -106,7 +108,18 @@ public final class KvCluster {
    */
   public static KvCluster createWithMirrors(long seed, StagingLimits stagingLimits) {
     return new KvCluster(
-        seed, WorkloadObserver.NONE, SITE_COUNT, 2, stagingLimits, new CachePolicy(0, 0, 1));
+        seed, WorkloadObserver.NONE, ClusterTopology.createUniform(SITE_COUNT, 2), stagingLimits, new CachePolicy(0, 0, 1));
+  }
+
+  /** Like {@link #createWithMirrors}, for a cluster that is not finalized. */
+  static KvCluster createWithPreviousProtocol(long seed) {
+    List<NodeInfo> members = ClusterTopology.createUniform(SITE_COUNT, 2).getNodes();
+    return new KvCluster(
+        seed,
+        WorkloadObserver.NONE,
+        new ClusterTopology(Membership.createInitial(0, Membership.NEWEST_VERSION - 1, members)),
+        StagingLimits.DEFAULT,
+        new CachePolicy(0, 0, 1));
   }
 
   /** Starts three sites of {@code nodesPerSite} nodes, which {@link #getNode} does not number. */
@@ -114,8 +127,7 @@ public final class KvCluster {
     return new KvCluster(
         seed,
         WorkloadObserver.NONE,
-        3,
-        nodesPerSite,
+        ClusterTopology.createUniform(3, nodesPerSite),
         StagingLimits.DEFAULT,
         new CachePolicy(0, 0, 1));
   }
@@ -123,15 +135,14 @@ public final class KvCluster {
   private KvCluster(
       long seed,
       WorkloadObserver observer,
-      int siteCount,
-      int nodesPerSite,
+      ClusterTopology topology,
       StagingLimits stagingLimits,
       CachePolicy cachePolicy) {
     this.cachePolicy = cachePolicy;
     this.stagingLimits = stagingLimits;
     this.observer = observer;
-    simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, nodesPerSite));
-    for (int farSite = 3; farSite < siteCount; farSite++) {
+    simulation = new Simulation(seed, topology);
+    for (int farSite = 3; farSite < topology.getSites().size(); farSite++) {
       for (int site = 0; site < farSite; site++) {
         getNetwork().setRoundTrip(new SiteId(site), new SiteId(farSite), Duration.ofMillis(80));
       }

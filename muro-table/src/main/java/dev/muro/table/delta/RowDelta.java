@@ -61,11 +61,8 @@ record RowDelta(List<Entry> entries) {
     return writer;
   }
 
-  /**
-   * Returns the encoded {@code row} after this delta. Other columns are only copied, through {@code
-   * writer}.
-   */
-  Bytes applyToRow(Bytes row, BytesWriter writer) {
+  /** Returns the encoded {@code row} after this delta. Other columns are only copied. */
+  Bytes applyToRow(Bytes row) {
     BytesReader reader = new BytesReader(row);
     int storedCount = reader.readVarInt();
     // A stored row may end before the columns that were added later, which are NULL.
@@ -73,7 +70,7 @@ record RowDelta(List<Entry> entries) {
     for (Entry entry : entries) {
       columnCount = entry.assigns() ? Math.max(columnCount, entry.columnIndex() + 1) : columnCount;
     }
-    writer.clear();
+    BytesWriter writer = new BytesWriter(row.length() + Long.BYTES * entries.size());
     writer.writeVarInt(columnCount);
     int columnIndex = 0;
     int copiedLength = reader.position();

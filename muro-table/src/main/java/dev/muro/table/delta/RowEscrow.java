@@ -74,16 +74,9 @@ final class RowEscrow implements Escrow {
 
   @Override
   public boolean admitsDelta(Bytes value, Bytes delta) {
-    if (value.isEmpty()) {
-      return false;
-    }
     RowOperation added = decoder.apply(delta);
-    if (pendingCount == 0) {
-      return added.hasExpectedValues(value)
-          && added
-                  .program()
-                  .updateRow(decodeRow(value, added.program().getReadColumns()), added.arguments())
-              != null;
+    if (pendingCount == 0 || value.isEmpty()) {
+      return admitsOnlyDelta(value, added);
     }
     BitSet pendingColumns = listPendingColumns();
     if (!canOverlap(added) || !satisfiesGuard(value, added)) {
@@ -106,6 +99,16 @@ final class RowEscrow implements Escrow {
                   .allMatch(
                       pending -> pending.program().meetsPrecondition(newRow, pending.arguments()));
         });
+  }
+
+  /** Returns whether {@code added} is admitted on {@code value} while no delta is pending. */
+  static boolean admitsOnlyDelta(Bytes value, RowOperation added) {
+    return !value.isEmpty()
+        && added.hasExpectedValues(value)
+        && added
+                .program()
+                .updateRow(decodeRow(value, added.program().getReadColumns()), added.arguments())
+            != null;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.muro.table.delta;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -15,12 +16,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The replicas' side of a {@link DeferredUpdate}. Confined to the node loop. */
+/** The replicas' side of a {@link DeferredUpdate}. */
 public final class RowTransformer implements ValueTransformer {
   private static final int MAX_CACHED_PROGRAMS = 512;
 
-  private final Map<Bytes, CompiledRowProgram> programs = new HashMap<>();
-  private final BytesWriter rowWriter = new BytesWriter();
+  private final Map<Bytes, CompiledRowProgram> programs = new ConcurrentHashMap<>();
 
   @Override
   public @Nullable Bytes transformValue(Bytes value, Bytes operation) {
@@ -40,7 +40,13 @@ public final class RowTransformer implements ValueTransformer {
 
   @Override
   public Bytes applyDelta(Bytes value, Bytes delta) {
-    return RowDelta.readFrom(new BytesReader(delta)).applyToRow(value, rowWriter);
+    return RowDelta.readFrom(new BytesReader(delta)).applyToRow(value);
+  }
+
+  @Override
+  public @Nullable Bytes tryApplyDelta(Bytes value, Bytes delta) {
+    RowOperation decoded = decodeOperation(delta);
+    return RowEscrow.admitsOnlyDelta(value, decoded) ? decoded.delta().applyToRow(value) : null;
   }
 
   @Override

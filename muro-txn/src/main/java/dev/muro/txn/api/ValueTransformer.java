@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives operations and deltas their meaning. A delta is an operation that can be admitted before
- * its order among the other deltas is known; they are applied in the serial order. All methods run
- * on the node loop, so they must be quick.
+ * its order among the other deltas is known; they are applied in the serial order. All methods are
+ * thread-safe. They also run on the node loop, so they must be quick.
  */
 public interface ValueTransformer {
   /** Returns the result of the operation or delta {@code operation}, or null to decline it. */
@@ -14,6 +14,11 @@ public interface ValueTransformer {
 
   /** Applies {@code delta} without its conditions. Every replica must get the same result. */
   Bytes applyDelta(Bytes value, Bytes delta);
+
+  /** Like {@link #applyDelta}, or returns null unless an empty escrow admits {@code delta}. */
+  default @Nullable Bytes tryApplyDelta(Bytes value, Bytes delta) {
+    return createEscrow().admitsDelta(value, delta) ? applyDelta(value, delta) : null;
+  }
 
   /** Returns the part of {@code delta} that {@link #applyDelta} needs. */
   Bytes stripConditions(Bytes delta);
@@ -33,10 +38,10 @@ public interface ValueTransformer {
     return FieldLock.ALL_FIELDS;
   }
 
-  /** Returns an escrow without pending deltas. */
+  /** Returns an escrow without pending deltas, which is not thread-safe. */
   Escrow createEscrow();
 
-  /** Returns {@code operation} with the condition of {@code guard}, an empty delta. Thread-safe. */
+  /** Returns {@code operation} with the condition of {@code guard}, an empty delta. */
   default Bytes addGuard(Bytes operation, Bytes guard) {
     throw new UnsupportedOperationException("the transformer " + this + " has no guards");
   }

@@ -50,9 +50,14 @@ final class ActivityRegistry {
     lastPinNanos = node.getMonotonicNanos();
   }
 
+  /** Returns an identifier that leaders never ask about, unless its transaction is started. */
+  TransactionId createTransactionId() {
+    return new TransactionId(node.getSelf(), node.getIncarnation(), ++lastSequence);
+  }
+
   TransactionId startTransaction(
       StatementDeadline deadline, DeadlockDetector deadlocks, Runnable lockReclaimer) {
-    TransactionId id = new TransactionId(node.getSelf(), node.getIncarnation(), ++lastSequence);
+    TransactionId id = createTransactionId();
     runningTransactions.put(id, new RunningTransaction(deadline, deadlocks, lockReclaimer));
     return id;
   }

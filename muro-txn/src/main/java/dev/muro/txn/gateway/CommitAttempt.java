@@ -54,6 +54,7 @@ final class CommitAttempt {
       GatewayContext gateway,
       long schemaVersion,
       Contender contender,
+      CommitId id,
       long readTimestamp,
       CommitPart whole,
       Map<GroupId, CommitPart> parts,
@@ -66,7 +67,7 @@ final class CommitAttempt {
     this.gateway = gateway;
     this.schemaVersion = schemaVersion;
     this.contender = contender;
-    id = new CommitId(gateway.node().getClock().nextTimestamp(), contender.id());
+    this.id = id;
 
     staged
         .keySet()
@@ -145,6 +146,13 @@ final class CommitAttempt {
                     commitOptions,
                     gateway.deadline(),
                     response -> handleAnswer(group, response)));
+  }
+
+  /** Like {@link #start} for an attempt whose only part was sent to {@code group} before. */
+  void resume(GroupId group, BiConsumer<GroupId, Response> outcomeListener) {
+    listener = outcomeListener;
+    pendingCount = 1;
+    handleAnswer(group, new Response.Unknown());
   }
 
   /**

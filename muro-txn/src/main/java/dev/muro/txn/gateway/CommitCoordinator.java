@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.TransactionId;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Created -> Voting      the usual start
+ *         -> Voting      a direct commit got no answer, so its attempt only asks for the outcome
  *         -> Locking     the transaction has spilled writes, or holds locks and has large scans
  *         -> Locking     it has explicit locks, which a blocked vote would release; then as below
  *         -> Validating  it only read some groups, and may use their read leases
@@ -117,6 +120,14 @@ final class CommitCoordinator {
     } else {
       startAttempt();
     }
+    return result;
+  }
+
+  /** Continues the unanswered attempt {@code id} in {@code group}, and returns the timestamp. */
+  CompletableFuture<Long> resume(GroupId group, CommitId id) {
+    CommitAttempt attempt = createAttempt(id, Map.of(group, whole), Long.MAX_VALUE, Map.of());
+    state = new Voting(attempt);
+    attempt.resume(group, (_, outcome) -> handleOutcome(attempt, group, outcome));
     return result;
   }
 
@@ -263,16 +274,9 @@ final class CommitCoordinator {
       return;
     }
     Runnable releaseWindows = windows.startCommit(parts.keySet());
-    CommitAttempt attempt =
-        new CommitAttempt(
-            gateway,
-            owner.getSchemaVersion(),
-            owner.getContender(),
-            readSet.getNewestTimestamp(),
-            whole,
-            parts,
-            maxTimestamp,
-            staged);
+    TransactionId transaction = owner.getContender().id();
+    CommitId id = new CommitId(gateway.node().getClock().nextTimestamp(), transaction);
+    CommitAttempt attempt = createAttempt(id, parts, maxTimestamp, staged);
     attempt.setContendedGroup(readSet.findContendedGroup());
     state = new Voting(attempt);
     votingStartNanos = gateway.node().getMonotonicNanos();
@@ -282,13 +286,34 @@ final class CommitCoordinator {
           if (outcome instanceof Response.Overloaded) {
             windows.recordRefusal(group, gateway.node().getMonotonicNanos());
           }
-          if (outcome instanceof Response.Committed(long timestamp)) {
-            finishCommitted(attempt, timestamp);
-          } else {
-            owner.getLockedGroups().addAll(attempt.getGroups());
-            handleRejection(group, outcome);
-          }
+          handleOutcome(attempt, group, outcome);
         });
+  }
+
+  private CommitAttempt createAttempt(
+      CommitId id,
+      Map<GroupId, CommitPart> parts,
+      long maxTimestamp,
+      Map<GroupId, Response.Staged> staged) {
+    return new CommitAttempt(
+        gateway,
+        owner.getSchemaVersion(),
+        owner.getContender(),
+        id,
+        readSet.getNewestTimestamp(),
+        whole,
+        parts,
+        maxTimestamp,
+        staged);
+  }
+
+  private void handleOutcome(CommitAttempt attempt, GroupId group, Response outcome) {
+    if (outcome instanceof Response.Committed(long timestamp)) {
+      finishCommitted(attempt, timestamp);
+    } else {
+      owner.getLockedGroups().addAll(attempt.getGroups());
+      handleRejection(group, outcome);
+    }
   }
 
   /** Clients that retry at once would otherwise keep this node busy with refusals. */

@@ -52,15 +52,7 @@ public final class Gateway implements KvClient {
       ValueTransformer transformer) {
     this(
         transformer,
-        new GatewayContext(
-            node,
-            caller,
-            resolver,
-            new ActivityRegistry(node),
-            new ClusterSnapshots(),
-            observer,
-            spillArea,
-            new StatementDeadline()),
+        GatewayContext.create(node, caller, resolver, observer, spillArea),
         new ThreadLocal<>());
   }
 
@@ -279,6 +271,7 @@ public final class Gateway implements KvClient {
             context.caller(),
             context.resolver(),
             context.registry(),
+            context.directCommits(),
             context.clusterSnapshots(),
             WorkloadObserver.NONE,
             context.spillArea(),

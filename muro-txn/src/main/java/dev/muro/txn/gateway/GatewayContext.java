@@ -38,15 +38,35 @@ record GatewayContext(
     GroupCaller caller,
     CommitResolver resolver,
     ActivityRegistry registry,
+    DirectCommits directCommits,
     ClusterSnapshots clusterSnapshots,
     WorkloadObserver observer,
     SpillArea spillArea,
     StatementDeadline deadline) {
 
+  static GatewayContext create(
+      NodeServices node,
+      GroupCaller caller,
+      CommitResolver resolver,
+      WorkloadObserver observer,
+      SpillArea spillArea) {
+    ActivityRegistry registry = new ActivityRegistry(node);
+    return new GatewayContext(
+        node,
+        caller,
+        resolver,
+        registry,
+        new DirectCommits(node, caller, registry),
+        new ClusterSnapshots(),
+        observer,
+        spillArea,
+        new StatementDeadline());
+  }
+
   /** Returns this context for one transaction or snapshot, which has a deadline of its own. */
   GatewayContext withDeadline(StatementDeadline ownDeadline) {
     return new GatewayContext(
-        node, caller, resolver, registry, clusterSnapshots, observer, spillArea, ownDeadline);
+        node, caller, resolver, registry, directCommits, clusterSnapshots, observer, spillArea, ownDeadline);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */

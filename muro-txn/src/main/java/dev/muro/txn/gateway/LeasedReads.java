@@ -50,6 +50,16 @@ record LeasedReads(NodeServices node, long schemaVersion, boolean confirmsReads)
         : CopyChooser.chooseLeaseHolder(node, route);
   }
 
+  /** Returns whether {@code round} needs another site. A lease serves it only if it {@code usesLeases}. */
+  boolean needsOtherSite(ReadRound round, boolean usesLeases) {
+    return KeyRange.ofReads(round.requests()).stream()
+        .map(range -> node.getLayout().locateKey(range.start()))
+        .anyMatch(
+            route ->
+                !node.isInSameSite(route.leader())
+                    && (round.exclusive() || !usesLeases || findHolder(route) == null));
+  }
+
   /** Makes one attempt at {@code holder}. The result is empty if only the leader can answer. */
   CompletableFuture<Optional<Response.LockedRows>> readRows(
       NodeId holder, GroupId group, List<ReadRequest> reads) {

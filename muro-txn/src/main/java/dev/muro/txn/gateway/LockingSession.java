@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.protocol.CommitId;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -248,6 +249,17 @@ final class LockingSession {
             });
   }
 
+  /** Finds the outcome of the direct commit {@code id}, and repeats it after a refusal. */
+  CompletableFuture<Long> resumeCommit(CommitPart whole, GroupId group, CommitId id) {
+    coordinator = new CommitCoordinator(gateway, owner, readSet, whole, null, this::isCancelled);
+    return coordinator.resume(group, id);
+  }
+
+  /** Thread-safe. */
+  boolean isCancelled() {
+    return cancelled;
+  }
+
   private CompletableFuture<Long> confirmLocksAndCommit(
       List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spill) {
     options = options.withPolicy(ReadPolicy.LOCK);
@@ -277,7 +289,7 @@ final class LockingSession {
       owner.releaseLocks();
       return CompletableFuture.completedFuture(readSet.getNewestTimestamp());
     }
-    coordinator = new CommitCoordinator(gateway, owner, readSet, whole, spill, () -> cancelled);
+    coordinator = new CommitCoordinator(gateway, owner, readSet, whole, spill, this::isCancelled);
     CompletableFuture<Long> result = coordinator.start(options.allowsLeases());
     deadlocks.startOperation(result);
     return result;
@@ -436,31 +448,16 @@ final class LockingSession {
               if (results != null) {
                 return CompletableFuture.completedFuture(results);
               }
-              if (wouldStallChain(round) && earlyReads.addRound(round)) {
+              LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
+              if (holdsContendedLock
+                  && leased.needsOtherSite(round, options.allowsLeases())
+                  && earlyReads.addRound(round)) {
                 throw new MuroException(
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access: a remote read must precede the lock of a contended row");
               }
               return startRead(round);
             });
-  }
-
-  /**
-   * Returns whether {@code round} needs another site while the transaction holds a contended row.
-   */
-  private boolean wouldStallChain(ReadRound round) {
-
-    NodeServices node = gateway.node();
-    LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
-    return holdsContendedLock
-        && KeyRange.ofReads(round.requests()).stream()
-            .map(range -> node.getLayout().locateKey(range.start()))
-            .anyMatch(
-                route ->
-                    !node.isInSameSite(route.leader())
-                        && (round.exclusive()
-                            || !options.allowsLeases()
-                            || leased.findHolder(route) == null));
   }
 
   /** Thread-safe. */
@@ -580,7 +577,8 @@ final class LockingSession {
     return cancelled || coordinator != null;
   }
 
-  private SampleRecorder getRecorder() {
+  /** Before the first read, the transaction's thread may call it too. */
+  SampleRecorder getRecorder() {
     if (recorder == null) {
       recorder = new SampleRecorder(gateway.observer(), false);
     }

@@ -56,13 +56,10 @@ final class Transaction implements KvTransaction {
   /** Whether the session was used, and so has state on the node loop. */
   private volatile boolean started;
 
-  /** A delta that a commit has declined. */
-  private record Decline(Write delta, DeltaDeclinedException failure) {}
-
   /** Its replay needs only to report the decline, and would otherwise wait for it a second time. */
-  private final @Nullable Decline previousDecline;
+  private final CommitSubmission.@Nullable Decline previousDecline;
 
-  private volatile @Nullable Decline decline;
+  private volatile @Nullable CommitSubmission submission;
   private LocalFence localFence = LocalFence.NONE;
 
   Transaction(
@@ -71,7 +68,8 @@ final class Transaction implements KvTransaction {
       long schemaVersion,
       @Nullable Transaction previousAttempt) {
     this.transformer = transformer;
-    previousDecline = previousAttempt == null ? null : previousAttempt.decline;
+    CommitSubmission previousCommit = previousAttempt == null ? null : previousAttempt.submission;
+    previousDecline = previousCommit == null ? null : previousCommit.getDecline();
     buffer = new WriteBuffer(gateway.spillArea());
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
@@ -198,10 +196,14 @@ final class Transaction implements KvTransaction {
     finishWrite(key);
   }
 
+  /** Runs {@code read} on the node loop, which may use the buffer until the result is done. */
   private <T> CompletableFuture<T> submitRead(Supplier<CompletableFuture<T>> read) {
+    adoptLockTimeout();
     // The interruption repeats, since a read that has applied operations queues its second step.
-    return submitOperation(
-        result -> gateway.repeatUntilDone(result, session::interruptReads), read);
+    CompletableFuture<T> result =
+        new InterruptibleFuture<>(future -> gateway.repeatUntilDone(future, session::interruptReads));
+    gateway.node().execute(() -> GatewayContext.forwardResult(read.get(), result));
+    return result;
   }
 
   @Override
@@ -214,15 +216,10 @@ final class Transaction implements KvTransaction {
     return isConfirmed;
   }
 
-  /** Runs {@code operation} on the node loop, which may use the buffer until the result is done. */
-  private <T> CompletableFuture<T> submitOperation(
-      Consumer<CompletableFuture<?>> interrupter, Supplier<CompletableFuture<T>> operation) {
+  private void adoptLockTimeout() {
     if (CancellationScope.isActive()) {
       setLockTimeout(CancellationScope.getLockTimeout());
     }
-    CompletableFuture<T> result = new InterruptibleFuture<>(interrupter);
-    gateway.node().execute(() -> GatewayContext.forwardResult(operation.get(), result));
-    return result;
   }
 
   @Override
@@ -481,8 +478,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Long> commit() {
-    SpilledWrites spill;
-    CommitPart part;
+    CommitSubmission commit;
     try {
       localFence.checkWrites(buffer);
       // The admission of a delta is a read of its key, which an undo does not take back.
@@ -490,8 +486,10 @@ final class Transaction implements KvTransaction {
       if (!keys.isEmpty()) {
         Futures.await(submitRead(() -> ReservedDeltas.validateDeltas(session, transformer, keys)));
       }
-      spill = buffer.finishSpilling(this::checkNotEnded);
-      part = buffer.toCommitPart();
+      commit = new CommitSubmission(gateway, session, buffer, buffer.finishSpilling(this::checkNotEnded));
+      if (!started) {
+        commit.prefetchRows();
+      }
       checkNotEnded();
     } catch (RuntimeException failure) {
       rollback();
@@ -504,20 +502,9 @@ final class Transaction implements KvTransaction {
     if (ended.getAndSet(true)) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
-    return submitOperation(
-        _ -> cancel(),
-        () -> {
-          CompletableFuture<Long> result = session.commit(part.writes(), part.conditions(), spill);
-          return result.whenComplete(
-              (_, failure) -> {
-                if (failure != null
-                    && Futures.unwrap(failure) instanceof DeltaDeclinedException declined) {
-                  SortedWrites.selectRange(part.writes(), KeyRange.ofKey(declined.getKey()))
-                      .forEach(delta -> decline = new Decline(delta, declined));
-                }
-                buffer.close();
-              });
-        });
+    submission = commit;
+    adoptLockTimeout();
+    return commit.submit(owner.getSchemaVersion());
   }
 
   @Override
@@ -544,7 +531,9 @@ final class Transaction implements KvTransaction {
 
   private CompletableFuture<List<ReadResult>> readThroughBuffer(
       ReadRound read, @Nullable HiddenWrites hidden) {
-    started = true;
+    if (!read.requests().isEmpty()) {
+      started = true;
+    }
     if (ended.get()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }

@@ -243,6 +243,9 @@ final class LockIndex {
   /** Returns the holders, other than {@code requester}, that conflict with any of {@code locks}. */
   Set<LockHolder> findConflicts(LockHolder requester, List<Lock> locks) {
     Set<LockHolder> conflicts = new LinkedHashSet<>();
+    if (lockedKeys.isEmpty() && spanLocksByHolder.isEmpty() && packedLocksByHolder.isEmpty()) {
+      return conflicts;
+    }
     Map<LockKind, List<Span>> spansByKind = Map.of();
     for (Lock lock : locks) {
       if (lock.range().end() == null) {

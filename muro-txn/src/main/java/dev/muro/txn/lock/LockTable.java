@@ -112,6 +112,11 @@ public final class LockTable {
     return holder;
   }
 
+  /** Returns a holder for a request that takes no lock, and so need not be in any table. */
+  public static LockHolder createTransientHolder(Contender contender) {
+    return new LockHolder(contender, 0);
+  }
+
   public void setExplicitListener(ExplicitLockListener listener) {
     explicitListener = listener;
   }
@@ -188,7 +193,7 @@ public final class LockTable {
     if (!hasFieldReaders()) {
       return false;
     }
-    LockHolder holder = holders.getOrDefault(writer.id(), new LockHolder(writer, 0));
+    LockHolder holder = holders.getOrDefault(writer.id(), createTransientHolder(writer));
     Lock lock = Lock.ofKey(key, LockMode.WRITE);
     return heldLocks.findConflicts(holder, List.of(lock)).size()
         > heldLocks.findConflicts(holder, List.of(lock.withFields(0))).size();

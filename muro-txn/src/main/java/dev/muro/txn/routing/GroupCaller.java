@@ -34,11 +34,6 @@ public final class GroupCaller {
   private static final long BACKOFF_STEP_NANOS = 4 * Timeouts.MILLISECOND;
   private static final long MAX_BACKOFF_NANOS = 60 * Timeouts.MILLISECOND;
 
-  /** A large commit that keeps waiting is sent again at 500 KB/s. */
-  private static final long RESEND_NANOS_PER_BYTE = 2_000;
-
-  private static final long MAX_RESEND_DELAY_NANOS = 5 * Timeouts.HOLD_NANOS;
-
   /** A leader that is still acquiring its lease rejects for about one round trip. */
   private static final int LEADER_RETRY_COUNT = 5;
 
@@ -166,6 +161,11 @@ public final class GroupCaller {
     return outages.getOngoingOutageNanos(
             route.getGroupId(), node.getMonotonicNanos(), roundTripNanos)
         >= nanos;
+  }
+
+  /** Records that the leader of {@code group} has answered a request that was not a call. */
+  public void recordLeaderAnswer(GroupId group) {
+    outages.recordLeaderAnswer(group);
   }
 
   /** Returns for how long {@code peer} has answered no attempt. */
@@ -491,9 +491,8 @@ public final class GroupCaller {
         retryNow();
         return;
       }
-      long maxDelayNanos = Math.min(MAX_RESEND_DELAY_NANOS, sizeBytes * RESEND_NANOS_PER_BYTE);
       node.schedule(
-          Math.min(maxDelayNanos, heldCount++ * Timeouts.HOLD_NANOS / 2),
+          RetryPolicy.computeResendDelayNanos(sizeBytes, heldCount++),
           () -> {
             recordOrdinaryWait();
             retryNow();

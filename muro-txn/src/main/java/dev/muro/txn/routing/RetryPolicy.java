@@ -35,6 +35,11 @@ final class RetryPolicy {
   /** The wait for a group that was just refused. */
   private static final long REPEATED_REFUSAL_NANOS = 100 * Timeouts.MILLISECOND;
 
+  /** A large commit that keeps waiting is sent again at 500 KB/s. */
+  private static final long RESEND_NANOS_PER_BYTE = 2_000;
+
+  private static final long MAX_RESEND_DELAY_NANOS = 5 * Timeouts.HOLD_NANOS;
+
   /** A call follows a redirection to a new leader within this time. */
   private static final long REDIRECTION_NANOS = 150 * Timeouts.MILLISECOND;
 
@@ -83,6 +88,12 @@ final class RetryPolicy {
   }
 
   private RetryPolicy() {}
+
+  /** Returns the delay of a commit of {@code sizeBytes} that was held {@code heldCount} times before. */
+  static long computeResendDelayNanos(long sizeBytes, int heldCount) {
+    long maxDelayNanos = Math.min(MAX_RESEND_DELAY_NANOS, sizeBytes * RESEND_NANOS_PER_BYTE);
+    return Math.min(maxDelayNanos, heldCount * Timeouts.HOLD_NANOS / 2);
+  }
 
   static Decision decide(CallState call, StatementAge statement, ClusterState cluster) {
     boolean isDue = statement.ageNanos() >= DEADLINE_NANOS;

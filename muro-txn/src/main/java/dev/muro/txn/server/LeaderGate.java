@@ -95,10 +95,15 @@ public final class LeaderGate {
 
   /** Returns why a request for {@code ranges} can't be served here, or null if it can. */
   public @Nullable Response findRejection(List<KeyRange> ranges, long schemaVersion) {
+    return findRejection(ranges, schemaVersion, /* areOwned= */ false);
+  }
+
+  /** As above. If the caller knows that the ranges {@code areOwned}, that is not checked. */
+  public @Nullable Response findRejection(List<KeyRange> ranges, long schemaVersion, boolean areOwned) {
     if (!hasLease()) {
       return group.createNotLeader();
     }
-    if (!KeyOwnership.ownsAll(group.replica().getDescriptor(), ranges)) {
+    if (!areOwned && !KeyOwnership.ownsAll(group.replica().getDescriptor(), ranges)) {
       return group.createWrongGroup(ranges);
     }
     return appendedFences.findRejection(ranges, schemaVersion);

@@ -29,14 +29,12 @@ public final class CommitRows {
   }
 
   public LatestRow readRow(Bytes key) {
-    for (LatestRow row : rows) {
-      if (row.key().equals(key)) {
-        return row;
+    LatestRow row = LatestRow.findRow(rows, key);
+    if (row == null) {
+      row = log.readLatestRow(key);
+      if (rows.size() < MAX_ROW_COUNT) {
+        rows.add(row);
       }
-    }
-    LatestRow row = log.readLatestRow(key);
-    if (rows.size() < MAX_ROW_COUNT) {
-      rows.add(row);
     }
     return row;
   }

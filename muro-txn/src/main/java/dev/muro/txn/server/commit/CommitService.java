@@ -1,5 +1,6 @@
 package dev.muro.txn.server.commit;
 
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.common.ClusterFeature;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.common.Bytes;
@@ -84,6 +85,13 @@ public final class CommitService {
 
   public void commit(Request.Commit request, Call call) {
     List<Write> writes = request.part().writes();
+    SmallCommit small =
+        request.participants().isEmpty() && locks.findHolder(request.id().transaction()) == null
+            ? SmallCommit.tryCreate(request.part())
+            : null;
+    if (small != null && tryCommitAtOnce(request, small, call)) {
+      return;
+    }
     if (writes.size() <= LoadThrottle.MAX_SMALL_WRITE_COUNT) {
       commit(request, List.of(), call);
     } else if (mayStartLoad(request) || prepares.isRefused(request.id())) {
@@ -96,6 +104,33 @@ public final class CommitService {
     } else {
       holdCommit(request, call, () -> mayStartLoad(request));
     }
+  }
+
+  /**
+   * Appends {@code commit}, whose transaction has no locks here, if it needs no wait and passes its
+   * checks. Otherwise it returns false and leaves {@code call} unanswered.
+   */
+  boolean tryCommitAtOnce(Request.Commit request, SmallCommit commit, Call call) {
+    GroupDescriptor descriptor = group.replica().getDescriptor();
+    LockHolder holder = LockTable.createTransientHolder(request.getContender());
+    if (findRejection(request, commit.getRanges(), commit.isOwnedBy(descriptor)) != null
+        || !isAdmissible(request, commit.getRanges())
+        || !locks.isUncontended(holder, commit.getLocks())) {
+      return false;
+    }
+    CommitRows rows =
+        new CommitRows(log, commit.takeCurrentRows(descriptor, gate.getPendingWrites().getTable()));
+    List<Write> writes = new ArrayList<>(request.part().writes());
+    if (reader.applyConditions(request.part(), writes, rows) != null) {
+      return false;
+    }
+    List<Write> results = new ArrayList<>(writes);
+    if (admission.admitDeltas(request.part(), holder, rows, results) != null) {
+      return false;
+    }
+    long timestamp = node.getClock().nextTimestamp();
+    return timestamp <= request.maxTimestamp()
+        && appendCommit(request.id(), timestamp, writes, results, rows, call);
   }
 
   private boolean mayStartLoad(Request.Commit request) {
@@ -195,7 +230,21 @@ public final class CommitService {
 
   /** Returns whether the commit can go on now. Otherwise it was rejected or will be retried. */
   private boolean admitCommit(Request.Commit request, List<KeyRange> ranges, Call call) {
-    Response rejection = gate.findRejection(ranges, request.schemaVersion());
+    Response rejection = findRejection(request, ranges, /* areOwned= */ false);
+    if (rejection != null) {
+      call.sendReply(rejection);
+      return false;
+    }
+    if (isAdmissible(request, ranges)) {
+      return true;
+    }
+    holdCommit(request, call, () -> isAdmissible(request, ranges));
+    return false;
+  }
+
+  private @Nullable Response findRejection(
+      Request.Commit request, List<KeyRange> ranges, boolean areOwned) {
+    Response rejection = gate.findRejection(ranges, request.schemaVersion(), areOwned);
     if (rejection == null
         && request.appendsEntry()
         && (prepares.isRefused(request.id())
@@ -208,22 +257,15 @@ public final class CommitService {
     if (rejection == null && request.appendsEntry() && !hasDiskSpace(request)) {
       rejection = new Response.DiskFull();
     }
-    if (rejection != null) {
-      call.sendReply(rejection);
-      return false;
-    }
+    return rejection;
+  }
 
-    BooleanSupplier admissible =
-        () ->
-            log.hasCapacity(request.part().writes())
-                && !gate.overlapsDrain(ranges)
-                && revokeLeases(request)
-                && (!request.appendsEntry() || gate.coversEarlierReads());
-    if (admissible.getAsBoolean()) {
-      return true;
-    }
-    holdCommit(request, call, admissible);
-    return false;
+  /** Returns whether {@code request} needs no wait other than for locks. It starts revocations. */
+  private boolean isAdmissible(Request.Commit request, List<KeyRange> ranges) {
+    return log.hasCapacity(request.part().writes())
+        && !gate.overlapsDrain(ranges)
+        && revokeLeases(request)
+        && (!request.appendsEntry() || gate.coversEarlierReads());
   }
 
   private boolean hasDiskSpace(Request.Commit request) {

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.commit;
 
+import java.util.List;
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.EvaluatedPuts;
 import dev.muro.storage.mvcc.Mvcc;
@@ -15,6 +16,16 @@ import dev.muro.storage.StoreReader;
  */
 public record LatestRow(
     Bytes key, @Nullable Bytes value, @Nullable Bytes storedEntry, @Nullable Bytes deltaResult) {
+  /** Returns the one of a few {@code rows} that has {@code key}, or null. */
+  static @Nullable LatestRow findRow(List<LatestRow> rows, Bytes key) {
+    for (LatestRow row : rows) {
+      if (row.key.equals(key)) {
+        return row;
+      }
+    }
+    return null;
+  }
+
   /** Reads {@code key}, which is right only if it has no pending write. */
   public static LatestRow readStored(StoreReader store, Bytes key) {
     Bytes entry = EvaluatedPuts.readNewestEntry(store, key);

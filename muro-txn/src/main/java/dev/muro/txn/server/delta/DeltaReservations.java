@@ -31,7 +31,7 @@ public final class DeltaReservations {
   private static final int MAX_DELTAS_PER_KEY = 4096;
 
   /** Every replica rewrites the value on its node loop. A larger one needs an ordinary write. */
-  static final int MAX_VALUE_BYTES = 64 << 10;
+  public static final int MAX_VALUE_BYTES = 64 << 10;
 
   /** One resolution can turn all deltas of a key into versions. This bounds their total size. */
   private static final int MAX_VERSION_BYTES_PER_KEY = 4 << 20;
