@@ -9,7 +9,8 @@ public enum ClusterFeature {
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
   TAILS(10, "reads of a parent's first rows from its tail"),
   EXTENDED_SEEKS(10, "the seeks and lookup joins that protocol version 10 adds to plans"),
-  EVALUATED_WRITES(10, "log entries with evaluated rows");
+  EVALUATED_WRITES(10, "log entries with evaluated rows"),
+  COMMAND_BATCHES(10, "log entries with several commands");
 
   private final int protocolVersion;
   private final String description;

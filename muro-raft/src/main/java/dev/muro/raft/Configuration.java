@@ -51,6 +51,18 @@ public record Configuration(
         newVoters, newOutgoingVoters, newLearners, copying, absentProcessIds, informedVoters);
   }
 
+  /** Returns this configuration, which must not be joint, with {@code newInformedVoters}. */
+  public Configuration withInformedVoters(List<NodeId> newInformedVoters) {
+    return new Configuration(
+        voters, List.of(), learners, copying, absentProcessIds, newInformedVoters);
+  }
+
+  /** Returns this configuration, which must not be joint, after the copies of its learners. */
+  public Configuration withPromotableLearners(List<Long> newAbsentProcessIds) {
+    return new Configuration(
+        voters, List.of(), learners, /* copying= */ false, newAbsentProcessIds, informedVoters);
+  }
+
   /** Returns the learners that the next entry may make voters. */
   public List<NodeId> getPromotableLearners() {
     return copying ? List.of() : learners;

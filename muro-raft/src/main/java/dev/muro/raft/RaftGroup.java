@@ -7,6 +7,7 @@ import dev.muro.common.NodeId;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one Raft group. Confined to the node loop. */
@@ -31,6 +32,17 @@ public interface RaftGroup {
    * Returns the entry's index, or 0 if nothing was appended.
    */
   long appendCommand(Bytes command, Urgency urgency);
+
+  /**
+   * Like {@link #appendCommand}, but takes the command from {@code source} only when the entry is
+   * <em>sealed</em>: before it is first sent, or another entry follows. Until then, a call with an
+   * equal {@code source} returns the same index, so the caller can add to an entry without delaying
+   * it. An entry that is open when the leadership ends is dropped.
+   *
+   * @param source may be called from any later method of the group. It must not call the group, and
+   *     its command must be within the size limit
+   */
+  long openEntry(Supplier<Bytes> source, Urgency urgency);
 
   /**
    * Returns whether this replica accepts proposals: the state machine has been told that it leads
@@ -109,6 +121,7 @@ public interface RaftGroup {
 
   long getCommitIndex();
 
+  /** Returns the index of the last entry, which may be {@linkplain #openEntry open}. */
   long getLastIndex();
 
   /** Returns the latest configuration in the log, which may be uncommitted. */

@@ -10,6 +10,7 @@ import dev.muro.raft.Urgency;
 import dev.muro.storage.Store;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of a group, as its state machine sees it. Confined to the node loop. */
@@ -89,4 +90,7 @@ public interface Replica {
 
   /** See {@link dev.muro.raft.RaftGroup#appendCommand}. */
   long appendCommand(Bytes command, Urgency urgency);
+
+  /** See {@link dev.muro.raft.RaftGroup#openEntry}. */
+  long openEntry(Supplier<Bytes> source, Urgency urgency);
 }

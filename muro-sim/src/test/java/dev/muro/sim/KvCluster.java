@@ -1,14 +1,16 @@
 package dev.muro.sim;
 
-import dev.muro.common.Membership;
-import dev.muro.common.NodeInfo;
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
+import dev.muro.common.Membership;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.NodeInfo;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -74,12 +76,22 @@ public final class KvCluster {
 
   /** Starts a cluster of another size, whose sites from 3 on are all distant. */
   public KvCluster(long seed, WorkloadObserver observer, int siteCount) {
-    this(seed, observer, ClusterTopology.createUniform(siteCount, 2), StagingLimits.DEFAULT, CachePolicy.DEFAULT);
+    this(
+        seed,
+        observer,
+        ClusterTopology.createUniform(siteCount, 2),
+        StagingLimits.DEFAULT,
+        CachePolicy.DEFAULT);
   }
 
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
   public KvCluster(long seed, StagingLimits stagingLimits) {
-    this(seed, WorkloadObserver.NONE, ClusterTopology.createUniform(SITE_COUNT, 2), stagingLimits, CachePolicy.DEFAULT);
+    this(
+        seed,
+        WorkloadObserver.NONE,
+        ClusterTopology.createUniform(SITE_COUNT, 2),
+        stagingLimits,
+        CachePolicy.DEFAULT);
   }
 
   /** Makes each miss of a row cache wait for the disk, also after a restart. */
@@ -108,7 +120,11 @@ public final class KvCluster {
    */
   public static KvCluster createWithMirrors(long seed, StagingLimits stagingLimits) {
     return new KvCluster(
-        seed, WorkloadObserver.NONE, ClusterTopology.createUniform(SITE_COUNT, 2), stagingLimits, new CachePolicy(0, 0, 1));
+        seed,
+        WorkloadObserver.NONE,
+        ClusterTopology.createUniform(SITE_COUNT, 2),
+        stagingLimits,
+        new CachePolicy(0, 0, 1));
   }
 
   /** Like {@link #createWithMirrors}, for a cluster that is not finalized. */
@@ -201,6 +217,10 @@ public final class KvCluster {
 
   public Layout getLayout(NodeId node) {
     return nodes.get(node).replicas().getDirectory().getLayout();
+  }
+
+  long getLastIndex(NodeId node, GroupId group) {
+    return requireNonNull(nodes.get(node).replicas().findReplica(group)).getLastIndex();
   }
 
   public Store getStore(NodeId node) {

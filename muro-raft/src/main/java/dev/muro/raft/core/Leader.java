@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.common.StandbyRule;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,9 @@ public final class Leader implements RoleState {
   private long lastUrgentIndex;
   private long syncDelayNanos;
 
+  /** Supplies the command of the entry after the log's last, while that is open. */
+  private @Nullable Supplier<Bytes> openEntry;
+
   /** The voter that gets the leadership if it catches up before the deadline. */
   private @Nullable NodeId laggingSuccessor;
 
@@ -91,11 +96,13 @@ public final class Leader implements RoleState {
 
   void close() {
     isClosed = true;
+    openEntry = null;
     replicators.values().forEach(Replicator::close);
   }
 
   /** Appends {@code payload} and returns its index. */
   public long append(Payload payload, Urgency urgency) {
+    sealEntry();
     long index = log.getLastIndex() + 1;
     Configuration previous = log.getConfiguration();
     log.append(new Entry(index, log.getTerm(), payload), syncDelayNanos);
@@ -116,10 +123,38 @@ public final class Leader implements RoleState {
     return index;
   }
 
+  /** See {@link dev.muro.raft.RaftGroup#openEntry}. */
+  public long openEntry(Supplier<Bytes> source, Urgency urgency) {
+    if (!source.equals(openEntry)) {
+      sealEntry();
+      openEntry = source;
+      replica.getContext().scheduleFlush();
+    }
+    long index = log.getLastIndex() + 1;
+    if (urgency == Urgency.URGENT && lastUrgentIndex < index) {
+      lastUrgentIndex = index;
+      replica.getContext().scheduleFlush();
+    }
+    return index;
+  }
+
+  public boolean hasOpenEntry() {
+    return openEntry != null;
+  }
+
+  /** Appends the open entry, if there is one. It keeps the urgency that it has. */
+  void sealEntry() {
+    Supplier<Bytes> source = openEntry;
+    if (source != null) {
+      openEntry = null;
+      append(new Payload.Command(source.get()), Urgency.DEFERRABLE);
+    }
+  }
+
   private void addReplicators() {
     for (NodeId member : log.getConfiguration().getMembers()) {
       if (!member.equals(self)) {
-        replicators.computeIfAbsent(member, node -> new Replicator(replica, node));
+        replicators.computeIfAbsent(member, node -> new Replicator(replica, this, node));
       }
     }
   }
@@ -218,6 +253,7 @@ public final class Leader implements RoleState {
   }
 
   private void setTransferTarget(NodeId target) {
+    sealEntry();
     transferTarget = target;
     transferDeadlineNanos = replica.getNowNanos() + replica.getTiming().getTransferTimeoutNanos();
     replica.getContext().scheduleFlush();
@@ -421,7 +457,10 @@ public final class Leader implements RoleState {
           .ifPresent(this::setTransferTarget);
     }
     handOverIfDegraded(nowNanos);
-    replicators.values().removeIf(replicator -> replicator.closeIfRemoved(nowNanos));
+    if (replicators.values().removeIf(replicator -> replicator.closeIfRemoved(nowNanos))) {
+      // The open entry may have waited for a send to such a follower.
+      sealEntry();
+    }
     for (Replicator replicator : replicators.values()) {
       replicator.handleTick(nowNanos);
     }
@@ -491,9 +530,14 @@ public final class Leader implements RoleState {
     long quorumLatencyNanos =
         computeQuorumDelayNanos(replicator -> replicator.estimateLatencyNanos(nowNanos));
     syncDelayNanos = Math.min(MAX_SYNC_DELAY_NANOS, quorumLatencyNanos / 2);
+    boolean isSendRequested = false;
     for (Replicator replicator : replicators.values()) {
       boolean inFastestQuorum = replicator.estimateLatencyNanos(nowNanos) <= quorumLatencyNanos;
-      replicator.flush(inFastestQuorum ? lastUrgentIndex : 0);
+      isSendRequested |= replicator.flush(inFastestQuorum ? lastUrgentIndex : 0);
+    }
+    // An entry stays open only while its commit waits for a send anyway.
+    if (!isSendRequested || quorumLatencyNanos == 0) {
+      sealEntry();
     }
   }
 

@@ -49,6 +49,7 @@ final class Replicator {
   private record InFlightAppend(long lastIndex, long bytes, long sendNanos, long queuedBytes) {}
 
   private final RaftReplica replica;
+  private final Leader leader;
   private final GroupLog log;
   private final NodeId node;
   private final SendWindow sharedWindow;
@@ -98,7 +99,8 @@ final class Replicator {
   /** The follower needs no entry at or below this index. */
   private long retainIndex;
 
-  Replicator(RaftReplica replica, NodeId node) {
+  Replicator(RaftReplica replica, Leader leader, NodeId node) {
+    this.leader = leader;
     this.replica = replica;
     this.log = replica.getLog();
     this.node = node;
@@ -268,14 +270,18 @@ final class Replicator {
     sendAppend(List.of());
   }
 
-  /** Has the unsent entries sent, soon if they include one up to {@code lastUrgentIndex}. */
-  void flush(long lastUrgentIndex) {
+  /**
+   * Has the unsent entries sent, soon if they include one up to {@code lastUrgentIndex}. Returns
+   * whether a call of {@link #sendEntries} will follow.
+   */
+  boolean flush(long lastUrgentIndex) {
     if (mode != Mode.PIPELINING) {
-      return;
+      return false;
     }
-    if (nextIndex <= getLastSendableIndex()) {
+    if (nextIndex <= getLastSendableIndex()
+        || (leader.hasOpenEntry() && log.getConfiguration().isMember(node))) {
       pacer.requestSend(this, nextIndex <= lastUrgentIndex);
-      return;
+      return true;
     }
     // In a busy group the next append or heartbeat carries the commit index, which saves a wake-up.
     if (sentCommitIndex < replica.getCommitIndex()
@@ -285,10 +291,12 @@ final class Replicator {
       sentCommitIndex = replica.getCommitIndex();
       replica.send(node, new Commit(log.getTerm(), sentCommitIndex));
     }
+    return false;
   }
 
   /** Sends as many entries as the windows allow. Returns false if that is none. */
   boolean sendEntries() {
+    leader.sealEntry();
     if (mode == Mode.PIPELINING && nextIndex <= log.getBaseIndex()) {
       sendProbe();
     }

@@ -10,8 +10,11 @@ final class ApplySchedule {
 
   private static final long MIN_LEADER_TURN_NANOS = 1_000_000;
 
-  /** A group is busy if it committed this many entries between the last two ticks. */
-  private static final int BUSY_ENTRY_COUNT = 16;
+  /**
+   * A group is busy if it committed this many entries between the last two ticks. A leader that
+   * batches its commands appends about 13.
+   */
+  private static final int BUSY_ENTRY_COUNT = 10;
 
   private long lastTurnEndNanos;
   private boolean hasBacklog;

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -288,6 +289,12 @@ final class HostedGroup implements RaftGroup {
         : leader.append(new Payload.Command(command), urgency);
   }
 
+  @Override
+  public long openEntry(Supplier<Bytes> source, Urgency urgency) {
+    Leader leader = getActiveLeader();
+    return leader == null ? 0 : leader.openEntry(source, urgency);
+  }
+
   private Proposal trackProposal(long index) {
     CompletableFuture<ProposalOutcome> outcome = new CompletableFuture<>();
     pendingProposals.add(new PendingProposal(index, outcome));
@@ -317,29 +324,13 @@ final class HostedGroup implements RaftGroup {
 
   @Override
   public Proposal recordInformedVoters(List<NodeId> voters) {
-    return proposeConfiguration(
-        current ->
-            new Configuration(
-                current.voters(),
-                List.of(),
-                current.learners(),
-                current.copying(),
-                current.absentProcessIds(),
-                voters));
+    return proposeConfiguration(current -> current.withInformedVoters(voters));
   }
 
   @Override
   public Proposal preparePromotion(List<NodeId> absentLearners) {
     List<Long> processIds = host.listProcessIds(absentLearners);
-    return proposeConfiguration(
-        current ->
-            new Configuration(
-                current.voters(),
-                List.of(),
-                current.learners(),
-                /* copying= */ false,
-                processIds,
-                current.informedVoters()));
+    return proposeConfiguration(current -> current.withPromotableLearners(processIds));
   }
 
   @Override
@@ -566,7 +557,8 @@ final class HostedGroup implements RaftGroup {
 
   @Override
   public long getLastIndex() {
-    return log.getLastIndex();
+    Leader leader = replica.getLeaderRole();
+    return log.getLastIndex() + (leader != null && leader.hasOpenEntry() ? 1 : 0);
   }
 
   @Override

@@ -4,9 +4,10 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Invariants;
-import org.jspecify.annotations.Nullable;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A {@link Mvcc#put} in two steps, so that only one replica reads the key. The first step encodes
  * what the put would store, and the second stores that without a read. Logs hold the encoding:
@@ -29,7 +30,9 @@ public final class EvaluatedPuts {
     return reader.get(VersionCodec.encodeNewestKey(key));
   }
 
-  /** Evaluates a put on top of the stored entry {@code previous}, which no other write may change. */
+  /**
+   * Evaluates a put on top of the stored entry {@code previous}, which no other write may change.
+   */
   public static Bytes evaluatePut(Bytes previous, long timestamp, Bytes value, long threshold) {
     Mvcc.checkTimestamp(previous, timestamp);
     Bytes chain = VersionChain.tryExtend(previous, timestamp, value, threshold);
@@ -58,7 +61,10 @@ public final class EvaluatedPuts {
     batch.put(VersionCodec.encodeNewestKey(key), newest);
     if (!VersionChain.isChain(evaluated)) {
       Mvcc.moveToHistory(
-          batch, key, openPreviousEntry(evaluated).readBytes(), VersionCodec.decodeTimestamp(newest));
+          batch,
+          key,
+          openPreviousEntry(evaluated).readBytes(),
+          VersionCodec.decodeTimestamp(newest));
     }
   }
 

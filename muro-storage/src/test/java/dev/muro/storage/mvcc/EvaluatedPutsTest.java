@@ -1,18 +1,20 @@
 package dev.muro.storage.mvcc;
 
-import dev.muro.common.ClusterTopology;
-import dev.muro.simenv.Simulation;
-import dev.muro.common.Bytes;
-import java.util.function.Consumer;
-import java.util.List;
-import dev.muro.storage.memory.MemoryStore;
-import dev.muro.common.Span;
-import java.util.SplittableRandom;
-import dev.muro.storage.Store;
-import org.junit.jupiter.api.Test;
-import dev.muro.storage.WriteBatch;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Span;
+import dev.muro.simenv.Simulation;
+import dev.muro.storage.Store;
+import dev.muro.storage.WriteBatch;
+import dev.muro.storage.memory.MemoryStore;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
 final class EvaluatedPutsTest {
   private static final Bytes KEY = Bytes.of(0, 0, 1, 0, 7);
 
@@ -38,7 +40,10 @@ final class EvaluatedPutsTest {
       long appliedThreshold = threshold;
       Bytes evaluated =
           EvaluatedPuts.evaluatePut(
-              requireNonNull(EvaluatedPuts.readNewestEntry(leader, KEY)), timestamp, written, threshold);
+              requireNonNull(EvaluatedPuts.readNewestEntry(leader, KEY)),
+              timestamp,
+              written,
+              threshold);
 
       writeBatch(plain, batch -> Mvcc.put(batch, KEY, timestamp, written, appliedThreshold));
       writeBatch(leader, batch -> EvaluatedPuts.storePut(batch, KEY, evaluated));
@@ -47,7 +52,9 @@ final class EvaluatedPutsTest {
       assertThat(EvaluatedPuts.readNewestEntry(follower, KEY))
           .isEqualTo(EvaluatedPuts.getNewestEntry(evaluated));
       collectGarbage(stores.get(random.nextInt(stores.size())), threshold);
-      for (long readTimestamp = Math.max(1, threshold); readTimestamp <= timestamp; readTimestamp++) {
+      for (long readTimestamp = Math.max(1, threshold);
+          readTimestamp <= timestamp;
+          readTimestamp++) {
         GetResult expected = Mvcc.get(plain, KEY, readTimestamp);
         assertThat(Mvcc.get(leader, KEY, readTimestamp)).isEqualTo(expected);
         assertThat(Mvcc.get(follower, KEY, readTimestamp)).isEqualTo(expected);

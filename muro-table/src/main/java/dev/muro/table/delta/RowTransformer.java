@@ -1,9 +1,7 @@
 package dev.muro.table.delta;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
-import dev.muro.common.BytesWriter;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.Escrow;
 import dev.muro.txn.api.FieldLock;
@@ -11,9 +9,9 @@ import dev.muro.txn.api.ValueTransformer;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas' side of a {@link DeferredUpdate}. */

@@ -1,7 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.protocol.CommitId;
-import dev.muro.txn.protocol.TransactionId;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -9,9 +7,11 @@ import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CommitWindows;
 import dev.muro.txn.routing.KeyOwnership;

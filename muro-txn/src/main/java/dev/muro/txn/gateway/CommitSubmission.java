@@ -1,17 +1,18 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.protocol.CommitId;
-import dev.muro.txn.protocol.CommitPart;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.InterruptibleFuture;
+import dev.muro.txn.api.DeltaDeclinedException;
+import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.routing.LocalLeaders;
-import org.jspecify.annotations.Nullable;
-import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.LocalLeaders;
+import dev.muro.txn.state.SortedWrites;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Takes one commit from its transaction's thread to the node loop, and its outcome back. */
 final class CommitSubmission implements DirectCommits.Listener {
   /** A delta that a commit has declined. */

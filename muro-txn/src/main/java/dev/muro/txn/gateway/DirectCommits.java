@@ -1,20 +1,21 @@
 package dev.muro.txn.gateway;
 
-import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
-import dev.muro.txn.protocol.CommitId;
-import java.util.function.Consumer;
 import dev.muro.common.EventLoop;
-import dev.muro.txn.routing.GroupCaller;
 import dev.muro.common.GroupId;
+import dev.muro.common.WorkClass;
 import dev.muro.replica.GroupRoute;
-import dev.muro.txn.routing.LocalLeaders;
-import dev.muro.txn.routing.NodeServices;
-import org.jspecify.annotations.Nullable;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
-import dev.muro.common.WorkClass;
+import dev.muro.txn.routing.GroupCaller;
+import dev.muro.txn.routing.LocalLeaders;
+import dev.muro.txn.routing.NodeServices;
+import java.util.ArrayDeque;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Appends the commits that sessions have prepared for this node's own leaders, without a {@link
  * CommitCoordinator} or a call. A commit that would have to wait or fail goes to a coordinator

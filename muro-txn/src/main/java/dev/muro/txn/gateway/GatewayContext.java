@@ -66,7 +66,15 @@ record GatewayContext(
   /** Returns this context for one transaction or snapshot, which has a deadline of its own. */
   GatewayContext withDeadline(StatementDeadline ownDeadline) {
     return new GatewayContext(
-        node, caller, resolver, registry, directCommits, clusterSnapshots, observer, spillArea, ownDeadline);
+        node,
+        caller,
+        resolver,
+        registry,
+        directCommits,
+        clusterSnapshots,
+        observer,
+        spillArea,
+        ownDeadline);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */

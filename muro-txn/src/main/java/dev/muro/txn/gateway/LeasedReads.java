@@ -50,7 +50,10 @@ record LeasedReads(NodeServices node, long schemaVersion, boolean confirmsReads)
         : CopyChooser.chooseLeaseHolder(node, route);
   }
 
-  /** Returns whether {@code round} needs another site. A lease serves it only if it {@code usesLeases}. */
+  /**
+   * Returns whether {@code round} needs another site. A lease serves it only if it {@code
+   * usesLeases}.
+   */
   boolean needsOtherSite(ReadRound round, boolean usesLeases) {
     return KeyRange.ofReads(round.requests()).stream()
         .map(range -> node.getLayout().locateKey(range.start()))

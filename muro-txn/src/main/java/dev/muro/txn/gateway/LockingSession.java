@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.protocol.CommitId;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -21,6 +20,7 @@ import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
@@ -29,7 +29,6 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
-import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

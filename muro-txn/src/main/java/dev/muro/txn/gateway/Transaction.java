@@ -27,11 +27,9 @@ import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
-import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -201,7 +199,8 @@ final class Transaction implements KvTransaction {
     adoptLockTimeout();
     // The interruption repeats, since a read that has applied operations queues its second step.
     CompletableFuture<T> result =
-        new InterruptibleFuture<>(future -> gateway.repeatUntilDone(future, session::interruptReads));
+        new InterruptibleFuture<>(
+            future -> gateway.repeatUntilDone(future, session::interruptReads));
     gateway.node().execute(() -> GatewayContext.forwardResult(read.get(), result));
     return result;
   }
@@ -486,7 +485,9 @@ final class Transaction implements KvTransaction {
       if (!keys.isEmpty()) {
         Futures.await(submitRead(() -> ReservedDeltas.validateDeltas(session, transformer, keys)));
       }
-      commit = new CommitSubmission(gateway, session, buffer, buffer.finishSpilling(this::checkNotEnded));
+      commit =
+          new CommitSubmission(
+              gateway, session, buffer, buffer.finishSpilling(this::checkNotEnded));
       if (!started) {
         commit.prefetchRows();
       }

@@ -1,14 +1,15 @@
 package dev.muro.txn.routing;
 
-import dev.muro.txn.protocol.CommitId;
-import dev.muro.txn.protocol.CommitPart;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import dev.muro.common.GroupId;
 import dev.muro.replica.Layout;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Response;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The groups that this node leads, as the threads of its sessions see them. Thread-safe. */
 public final class LocalLeaders {
   /** A leader in one term. */
@@ -47,8 +48,8 @@ public final class LocalLeaders {
   }
 
   /**
-   * Reads and evaluates the rows of {@code whole} on the calling thread. Returns null unless it is a
-   * small commit without reads, all of whose keys belong to one group that this node leads.
+   * Reads and evaluates the rows of {@code whole} on the calling thread. Returns null unless it is
+   * a small commit without reads, all of whose keys belong to one group that this node leads.
    */
   public @Nullable PreparedCommit prepareCommit(Layout layout, CommitPart whole) {
     if (leaders.isEmpty() || whole.writes().isEmpty()) {

@@ -89,7 +89,10 @@ final class RetryPolicy {
 
   private RetryPolicy() {}
 
-  /** Returns the delay of a commit of {@code sizeBytes} that was held {@code heldCount} times before. */
+  /**
+   * Returns the delay of a commit of {@code sizeBytes} that was held {@code heldCount} times
+   * before.
+   */
   static long computeResendDelayNanos(long sizeBytes, int heldCount) {
     long maxDelayNanos = Math.min(MAX_RESEND_DELAY_NANOS, sizeBytes * RESEND_NANOS_PER_BYTE);
     return Math.min(maxDelayNanos, heldCount * Timeouts.HOLD_NANOS / 2);

@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import java.util.Collection;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -20,6 +19,7 @@ import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

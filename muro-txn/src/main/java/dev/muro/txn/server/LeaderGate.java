@@ -99,7 +99,8 @@ public final class LeaderGate {
   }
 
   /** As above. If the caller knows that the ranges {@code areOwned}, that is not checked. */
-  public @Nullable Response findRejection(List<KeyRange> ranges, long schemaVersion, boolean areOwned) {
+  public @Nullable Response findRejection(
+      List<KeyRange> ranges, long schemaVersion, boolean areOwned) {
     if (!hasLease()) {
       return group.createNotLeader();
     }

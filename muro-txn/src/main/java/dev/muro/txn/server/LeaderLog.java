@@ -1,29 +1,28 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.state.KeyStateTable;
-import dev.muro.txn.server.commit.LatestRow;
-import dev.muro.txn.server.commit.PendingEntry;
-import dev.muro.txn.state.UnresolvedPrepare;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.Invariants;
 import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
-import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.server.commit.LatestRow;
+import dev.muro.txn.server.commit.PendingEntry;
 import dev.muro.txn.server.commit.PendingWrites;
 import dev.muro.txn.server.read.LocalCopy;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.DeltaQueues;
 import dev.muro.txn.state.GroupState;
+import dev.muro.txn.state.KeyStateTable;
 import dev.muro.txn.state.SortedWrites;
+import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -71,6 +70,7 @@ public final class LeaderLog {
   private final ArrayDeque<PendingEntry> entries = new ArrayDeque<>();
 
   private final VoteHistory voteHistory;
+  private @Nullable CommandBatch lastBatch;
   private boolean capacityPollScheduled;
   private long unappliedBytes;
   private long lastIndex;
@@ -110,7 +110,10 @@ public final class LeaderLog {
     long timestamp = resolve.timestamp();
     if (writes instanceof PackedWrites) {
       return append(
-          resolve, timestamp, new PendingEntry.Writes(committed ? writes : List.of(), writes, List.of()), call);
+          resolve,
+          timestamp,
+          new PendingEntry.Writes(committed ? writes : List.of(), writes, List.of()),
+          call);
     }
     List<Write> results = new ArrayList<>(writes.size());
     for (Write write : writes) {
@@ -225,7 +228,13 @@ public final class LeaderLog {
    * Appends a chunk, and sends {@code reply} when it is applied. Returns false if it was rejected.
    */
   public boolean appendStage(Command.Stage stage, Call call, Response reply) {
-    return append(stage, 0, PendingEntry.Writes.NONE, new Call(answer -> call.sendReply(answer instanceof Response.Done ? reply : answer), group.node().getMonotonicNanos()));
+    return append(
+        stage,
+        0,
+        PendingEntry.Writes.NONE,
+        new Call(
+            answer -> call.sendReply(answer instanceof Response.Done ? reply : answer),
+            group.node().getMonotonicNanos()));
   }
 
   /**
@@ -242,10 +251,7 @@ public final class LeaderLog {
   }
 
   private boolean append(
-      Command command,
-      long timestamp,
-      PendingEntry.Writes writes,
-      @Nullable Call call) {
+      Command command, long timestamp, PendingEntry.Writes writes, @Nullable Call call) {
     Bytes encoded = encoder.encode(command);
     // A resolution takes effect at this leader when it is appended, and so does a lock.
     Urgency urgency =
@@ -253,7 +259,11 @@ public final class LeaderLog {
           case Command.Resolve _, Command.HoldLocks _, Command.ReleaseLocks _ -> Urgency.DEFERRABLE;
           default -> Urgency.URGENT;
         };
-    long index = group.replica().appendCommand(encoded, urgency);
+    long index =
+        CommandBatch.isBatchable(command, encoded)
+                && group.node().isActive(ClusterFeature.COMMAND_BATCHES)
+            ? addToBatch(encoded, urgency)
+            : group.replica().appendCommand(encoded, urgency);
     if (index == 0) {
       return false;
     }
@@ -269,13 +279,31 @@ public final class LeaderLog {
     unappliedBytes += encoded.length();
     PendingEntry entry =
         new PendingEntry(
-            pendingWrites.describeCommand(command), command, index, timestamp, writes, encoded.length(), call);
+            pendingWrites.describeCommand(command),
+            command,
+            index,
+            timestamp,
+            writes,
+            encoded.length(),
+            call);
     if (entry.isVisible()) {
       highestVisibleTimestamp = Math.max(highestVisibleTimestamp, timestamp);
     }
     entries.addLast(entry);
     pendingWrites.addEntry(entry);
     return true;
+  }
+
+  /** Returns the index of the entry that takes {@code encoded}, or 0 if the log rejects it. */
+  private long addToBatch(Bytes encoded, Urgency urgency) {
+    CommandBatch batch =
+        lastBatch != null && lastBatch.hasRoomFor(encoded) ? lastBatch : new CommandBatch(encoder);
+    long index = group.replica().openEntry(batch, urgency);
+    if (index != 0) {
+      batch.addCommand(encoded);
+      lastBatch = batch;
+    }
+    return index;
   }
 
   /** Returns the number of commands that were appended here. */
@@ -457,7 +485,9 @@ public final class LeaderLog {
     for (KeyStateTable.Writer writer : keyStates.findCandidates(range)) {
       PendingEntry entry = (PendingEntry) writer;
       List<Write> writes =
-          isUnappliedResult(entry) ? SortedWrites.selectRange(entry.getWrites().results(), range) : List.of();
+          isUnappliedResult(entry)
+              ? SortedWrites.selectRange(entry.getWrites().results(), range)
+              : List.of();
       if (writes.isEmpty()) {
         continue;
       }

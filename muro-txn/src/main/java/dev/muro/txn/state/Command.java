@@ -16,7 +16,7 @@ import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An entry of a group's log. Append new types at the end. */
+/** An entry of a group's log, or a part of one. Append new types at the end. */
 public sealed interface Command {
   /** Commits a one-group transaction. {@code writes} is sorted by key. */
   record Commit(
@@ -134,4 +134,7 @@ public sealed interface Command {
    */
   record ReleaseLocks(TransactionId transaction, long firstNumber, long lastNumber)
       implements Command {}
+
+  /** Encoded commands that are applied in their order, and together. */
+  record Batch(List<Bytes> commands) implements Command {}
 }

@@ -1,6 +1,5 @@
 package dev.muro.txn.state;
 
-import dev.muro.storage.mvcc.EvaluatedPuts;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
@@ -12,10 +11,10 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.mvcc.EvaluatedPuts;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitId;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -249,7 +248,14 @@ public final class GroupState {
 
   /** Applies the log entry {@code encoded} by adding its effects to {@code batch}. */
   public void applyCommand(long index, Bytes encoded, WriteBatch batch, long nowNanos) {
+    applyEffects(index, encoded, batch, nowNanos);
+    batch.put(limitsKey, LIMITS_CODEC.encode(limits));
+  }
+
+  private void applyEffects(long index, Bytes encoded, WriteBatch batch, long nowNanos) {
     switch (decodeCommand(encoded)) {
+      case Command.Batch(List<Bytes> commands) ->
+          commands.forEach(command -> applyEffects(index, command, batch, nowNanos));
       case Command.Commit commit -> {
         applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
         for (Write write : SortedWrites.listDeltaCandidates(commit.writes())) {
@@ -291,7 +297,6 @@ public final class GroupState {
       case Command.HoldLocks held -> locks.addLocks(held, batch);
       case Command.ReleaseLocks release -> locks.removeLocks(release, batch);
     }
-    batch.put(limitsKey, LIMITS_CODEC.encode(limits));
   }
 
   /**

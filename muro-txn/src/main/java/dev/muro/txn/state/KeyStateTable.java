@@ -1,19 +1,19 @@
 package dev.muro.txn.state;
 
+import dev.muro.common.Bytes;
+import dev.muro.common.PrefixHashes;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import dev.muro.common.Bytes;
 import java.util.Collections;
 import java.util.Iterator;
-import dev.muro.txn.protocol.KeyRange;
 import java.util.List;
-import java.lang.invoke.MethodHandles;
 import java.util.NoSuchElementException;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
-import dev.muro.common.PrefixHashes;
-import java.lang.invoke.VarHandle;
-import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
 
 /**
  * An index from keys to their pending writers. One thread changes it, and the methods that say so
@@ -102,7 +102,9 @@ public final class KeyStateTable {
   private static final class Buckets {
     final AtomicReferenceArray<@Nullable Node> heads;
 
-    /** By the low byte of the key space, a bit for each prefix length that is indexed. Immutable. */
+    /**
+     * By the low byte of the key space, a bit for each prefix length that is indexed. Immutable.
+     */
     final long[] lengthMasks;
 
     /** By bucket, the removal count after the last removal of a key there. */
@@ -235,8 +237,8 @@ public final class KeyStateTable {
   }
 
   /**
-   * Returns whether {@code range} overlaps a pending span, or contains a pending key whose timestamp
-   * is at most {@code maxTimestamp}. Thread-safe.
+   * Returns whether {@code range} overlaps a pending span, or contains a pending key whose
+   * timestamp is at most {@code maxTimestamp}. Thread-safe.
    */
   public boolean hasWriteUpTo(KeyRange range, long maxTimestamp) {
     Buckets current = buckets;

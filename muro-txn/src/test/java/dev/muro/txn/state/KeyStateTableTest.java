@@ -1,18 +1,19 @@
 package dev.muro.txn.state;
 
-import java.util.ArrayList;
-import dev.muro.common.Bytes;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.txn.protocol.KeyRange;
-import java.util.List;
-import dev.muro.common.Span;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
 import dev.muro.txn.state.KeyStateTable.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 final class KeyStateTableTest {
   private static final int[] KEY_BYTES = {0, 1, 0x7F, 0x80, 0xFF};
@@ -118,9 +119,13 @@ final class KeyStateTableTest {
     pending.addFirst(
         new Writer(
             random.nextInt(Math.max(50, 2 * maxSize)) == 0
-                ? new PendingWrite(0, timestamp, List.of(), List.of(coverKeys(keys.get(), keys.get())))
+                ? new PendingWrite(
+                    0, timestamp, List.of(), List.of(coverKeys(keys.get(), keys.get())))
                 : new PendingWrite(
-                    0, timestamp, Stream.generate(keys).limit(random.nextInt(4)).toList(), List.of())));
+                    0,
+                    timestamp,
+                    Stream.generate(keys).limit(random.nextInt(4)).toList(),
+                    List.of())));
     table.addWriter(pending.getFirst());
   }
 

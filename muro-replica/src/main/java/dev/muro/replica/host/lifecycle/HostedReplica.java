@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -387,6 +388,20 @@ public final class HostedReplica implements Replica, StateMachine {
     return isFrozen()
         ? 0
         : getRaftGroup().appendCommand(encoder.encode(new Command.Application(command)), urgency);
+  }
+
+  @Override
+  public long openEntry(Supplier<Bytes> source, Urgency urgency) {
+    return isFrozen() ? 0 : getRaftGroup().openEntry(new OpenApplication(source, encoder), urgency);
+  }
+
+  /** Equal for equal sources, so that Raft recognizes its open entry. */
+  private record OpenApplication(Supplier<Bytes> source, BufferedEncoder<Command> encoder)
+      implements Supplier<Bytes> {
+    @Override
+    public Bytes get() {
+      return encoder.encode(new Command.Application(source.get()));
+    }
   }
 
   /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */

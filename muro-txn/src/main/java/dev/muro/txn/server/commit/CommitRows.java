@@ -1,15 +1,20 @@
 package dev.muro.txn.server.commit;
 
-import java.util.ArrayList;
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.EvaluatedPuts;
+import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.LeaderLog;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.txn.protocol.Write;
-/** The rows that one evaluation of a commit reads, each once. Valid until the leader's next append. */
+
+/**
+ * The rows that one evaluation of a commit reads, each once. Valid until the leader's next append.
+ */
 public final class CommitRows {
-  /** Rows are searched linearly. A larger commit reads some twice, and its replicas read them too. */
+  /**
+   * Rows are searched linearly. A larger commit reads some twice, and its replicas read them too.
+   */
   static final int MAX_ROW_COUNT = 32;
 
   /** A larger row costs the links more than its read costs the replicas. */
@@ -40,16 +45,20 @@ public final class CommitRows {
   }
 
   /**
-   * Returns the write that stores {@code result} at {@code timestamp} without a read, or null if the
-   * replicas must evaluate it. Versions that end at or below {@code threshold} may be dropped.
+   * Returns the write that stores {@code result} at {@code timestamp} without a read, or null if
+   * the replicas must evaluate it. Versions that end at or below {@code threshold} may be dropped.
    */
   @Nullable Write tryEvaluate(Write result, long timestamp, long threshold) {
     Bytes value = result.value();
-    if (value == null || result.kind() == Write.Kind.INSERT || value.length() > MAX_EVALUATED_BYTES) {
+    if (value == null
+        || result.kind() == Write.Kind.INSERT
+        || value.length() > MAX_EVALUATED_BYTES) {
       return null;
     }
     LatestRow row = readRow(result.key());
-    if (row.value() == null || row.storedEntry() == null || row.value().length() > MAX_EVALUATED_BYTES) {
+    if (row.value() == null
+        || row.storedEntry() == null
+        || row.value().length() > MAX_EVALUATED_BYTES) {
       return null;
     }
     return new Write(

@@ -1,12 +1,12 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.replica.GroupDescriptor;
-import dev.muro.common.ClusterFeature;
-import dev.muro.txn.protocol.CommitId;
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
@@ -410,7 +410,8 @@ public final class CommitService {
       @Nullable List<Write> results,
       CommitRows rows,
       Call call) {
-    List<Write> logged = results == null ? writes : evaluateWrites(timestamp, writes, results, rows);
+    List<Write> logged =
+        results == null ? writes : evaluateWrites(timestamp, writes, results, rows);
     if (!log.appendCommit(
         new Command.Commit(id, timestamp, logged),
         results == null
@@ -423,7 +424,9 @@ public final class CommitService {
     return true;
   }
 
-  /** Returns {@code writes} as the log gets them. The replicas read only for the unevaluated ones. */
+  /**
+   * Returns {@code writes} as the log gets them. The replicas read only for the unevaluated ones.
+   */
   private List<Write> evaluateWrites(
       long timestamp, List<Write> writes, List<Write> results, CommitRows rows) {
     boolean mayEvaluate =

@@ -1,11 +1,12 @@
 package dev.muro.txn.server.commit;
 
-import java.util.List;
 import dev.muro.common.Bytes;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.mvcc.EvaluatedPuts;
 import dev.muro.storage.mvcc.Mvcc;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.storage.StoreReader;
+
 /**
  * A key after every commit whose outcome is in the leader's log.
  *

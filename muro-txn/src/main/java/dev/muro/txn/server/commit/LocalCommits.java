@@ -1,21 +1,22 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.txn.server.Call;
+import dev.muro.common.GroupId;
 import dev.muro.storage.ColdReadException;
+import dev.muro.storage.Store;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
-import java.util.function.Consumer;
 import dev.muro.txn.protocol.Contender;
-import dev.muro.txn.server.read.DirectReadPermit;
-import dev.muro.txn.server.GroupContext;
-import dev.muro.common.GroupId;
-import dev.muro.txn.server.LeaderGate;
-import java.util.List;
-import dev.muro.txn.routing.LocalLeaders;
-import org.jspecify.annotations.Nullable;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.storage.Store;
+import dev.muro.txn.routing.LocalLeaders;
+import dev.muro.txn.server.Call;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.LeaderGate;
+import dev.muro.txn.server.read.DirectReadPermit;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Lets the sessions of a leader's node prepare their commits, so that its loop reads no row. */
 public final class LocalCommits implements LocalLeaders.Leader {
   private final GroupContext group;
@@ -89,7 +90,8 @@ public final class LocalCommits implements LocalLeaders.Leader {
               /* participants= */ List.of(),
               part,
               /* staged= */ null);
-      return commits.tryCommitAtOnce(request, commit, new Call(reply, group.node().getMonotonicNanos()));
+      return commits.tryCommitAtOnce(
+          request, commit, new Call(reply, group.node().getMonotonicNanos()));
     }
   }
 }

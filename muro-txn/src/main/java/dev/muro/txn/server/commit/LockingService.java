@@ -198,7 +198,8 @@ public final class LockingService {
           }
           CommitRows rows = new CommitRows(log);
           Bytes failedKey = findFailedKey(part, rows);
-          failedKey = failedKey == null ? admission.admitDeltas(part, holder, rows, null) : failedKey;
+          failedKey =
+              failedKey == null ? admission.admitDeltas(part, holder, rows, null) : failedKey;
           if (failedKey != null) {
             if (!admission.retryIfUncertain(
                 part,

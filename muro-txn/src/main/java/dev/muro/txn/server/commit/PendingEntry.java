@@ -1,16 +1,18 @@
 package dev.muro.txn.server.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
-import dev.muro.txn.server.Call;
-import dev.muro.txn.state.Command;
 import dev.muro.storage.mvcc.EvaluatedPuts;
-import dev.muro.txn.state.KeyStateTable;
-import java.util.List;
 import dev.muro.txn.protocol.MirrorBatch;
-import org.jspecify.annotations.Nullable;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
-import static java.util.Objects.requireNonNull;
+import dev.muro.txn.server.Call;
+import dev.muro.txn.state.Command;
+import dev.muro.txn.state.KeyStateTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A command in a leader's log whose writes the store may lack: until it is applied, and for a
  * prepare until its outcome is.
@@ -99,7 +101,9 @@ public final class PendingEntry extends KeyStateTable.Writer {
     return command instanceof Command.Prepare prepare ? prepare.stagedSpans() : List.of();
   }
 
-  /** Returns the store's entry for the result at {@code writeIndex}, if the leader has evaluated it. */
+  /**
+   * Returns the store's entry for the result at {@code writeIndex}, if the leader has evaluated it.
+   */
   public @Nullable Bytes findStoredEntry(int writeIndex) {
     Write logged = writes.logged().isEmpty() ? null : writes.logged().get(writeIndex);
     return logged != null && logged.kind() == Write.Kind.EVALUATED

@@ -1,11 +1,12 @@
 package dev.muro.txn.server.commit;
 
-import java.util.HashMap;
 import dev.muro.common.Invariants;
 import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.state.KeyStateTable;
-import java.util.Map;
 import dev.muro.txn.protocol.MirrorBatch;
+import dev.muro.txn.state.KeyStateTable;
+import java.util.HashMap;
+import java.util.Map;
+
 /** The keys that a direct read must avoid. One thread changes them, and any may search. */
 public final class PendingKeys {
   private final KeyStateTable table = new KeyStateTable();

@@ -1,22 +1,23 @@
 package dev.muro.txn.server.commit;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
+import dev.muro.txn.protocol.StagedSpan;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.state.Command;
+import dev.muro.txn.state.KeyStateTable;
+import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import dev.muro.common.Bytes;
 import java.util.Collection;
-import dev.muro.txn.state.Command;
-import dev.muro.txn.protocol.CommitId;
 import java.util.HashMap;
-import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.state.KeyStateTable;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.muro.txn.protocol.StagedSpan;
-import dev.muro.txn.state.UnresolvedPrepare;
-import dev.muro.txn.protocol.Write;
-import static java.util.Objects.requireNonNull;
-import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
 
 /** Keeps a leader's {@link PendingEntry}s in its {@link KeyStateTable}, and tells its mirrors. */
 public final class PendingWrites {
@@ -91,6 +92,8 @@ public final class PendingWrites {
       case Command.Resolve resolve -> requireNonNull(prepares.get(resolve.id())).getPendingWrite();
       case Command.Clear clear ->
           new PendingWrite(++lastId, 0, List.of(), KeyRange.ofSpans(clear.spans()));
+      case Command.Batch _ ->
+          throw new IllegalArgumentException("a batch has an entry per command");
       // These change no user key, or only those of an unresolved prepare.
       case Command.Refuse _,
           Command.RaiseVote _,

@@ -1,23 +1,24 @@
 package dev.muro.txn.server.commit;
 
-import java.util.ArrayList;
 import dev.muro.common.Bytes;
-import dev.muro.txn.protocol.CommitPart;
-import dev.muro.txn.protocol.Condition;
-import dev.muro.txn.server.delta.DeltaReservations;
-import dev.muro.replica.GroupDescriptor;
-import dev.muro.txn.routing.KeyOwnership;
-import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.state.KeyStateTable;
-import java.util.List;
-import dev.muro.txn.lock.Lock;
-import org.jspecify.annotations.Nullable;
-import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.raft.RaftGroup;
-import dev.muro.txn.state.SortedWrites;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
 import dev.muro.txn.api.ValueTransformer;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.server.delta.DeltaReservations;
+import dev.muro.txn.state.KeyStateTable;
+import dev.muro.txn.state.SortedWrites;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A one-group commit without reads, with all that can be derived from it off the node loop. Its
  * prefetched rows count only if their keys have had no pending write since before they were read.
@@ -86,7 +87,10 @@ final class SmallCommit {
         rows.add(
             write.isDelta() && value != null && value.length() <= DeltaReservations.MAX_VALUE_BYTES
                 ? new LatestRow(
-                    row.key(), value, row.storedEntry(), transformer.tryApplyDelta(value, write.getDelta()))
+                    row.key(),
+                    value,
+                    row.storedEntry(),
+                    transformer.tryApplyDelta(value, write.getDelta()))
                 : row);
       }
     }
@@ -106,7 +110,9 @@ final class SmallCommit {
     return descriptor.generation() == generation;
   }
 
-  /** Returns the prefetched rows that are still current. This commit must not be used afterwards. */
+  /**
+   * Returns the prefetched rows that are still current. This commit must not be used afterwards.
+   */
   List<LatestRow> takeCurrentRows(GroupDescriptor descriptor, KeyStateTable keyStates) {
     boolean isOwned = isOwnedBy(descriptor);
     rows.removeIf(row -> !isOwned || !keyStates.isUnchangedSince(row.key(), removalCount));

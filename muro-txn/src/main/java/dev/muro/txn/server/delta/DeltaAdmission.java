@@ -1,7 +1,5 @@
 package dev.muro.txn.server.delta;
 
-import dev.muro.txn.server.commit.CommitRows;
-import dev.muro.txn.server.commit.LatestRow;
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -16,6 +14,8 @@ import dev.muro.txn.server.Call;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderGate;
 import dev.muro.txn.server.LeaderLog;
+import dev.muro.txn.server.commit.CommitRows;
+import dev.muro.txn.server.commit.LatestRow;
 import dev.muro.txn.server.commit.PartLocks;
 import dev.muro.txn.server.commit.PrepareTracker;
 import dev.muro.txn.state.SortedWrites;

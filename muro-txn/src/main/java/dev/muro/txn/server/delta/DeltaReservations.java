@@ -1,6 +1,5 @@
 package dev.muro.txn.server.delta;
 
-import dev.muro.txn.server.commit.LatestRow;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -10,6 +9,7 @@ import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.commit.LatestRow;
 import dev.muro.txn.state.DeltaQueues;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.server.commit.CommitRows;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -25,6 +24,7 @@ import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderGate;
 import dev.muro.txn.server.LeaderLog;
+import dev.muro.txn.server.commit.CommitRows;
 import dev.muro.txn.server.commit.PrepareChains;
 import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.state.SortedWrites;
@@ -139,7 +139,8 @@ public final class LatestReader {
       if (value == null && !(writes instanceof PackedWrites)) {
         int index = SortedWrites.findIndex(writes, condition.key());
         if (index >= 0) {
-          writes.set(index, new Write(condition.key(), writes.get(index).value(), Write.Kind.INSERT));
+          writes.set(
+              index, new Write(condition.key(), writes.get(index).value(), Write.Kind.INSERT));
         }
       } else if (value != null && condition.operation() != null) {
         transformedBytes += value.length();

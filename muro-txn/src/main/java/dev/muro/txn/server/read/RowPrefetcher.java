@@ -66,10 +66,11 @@ public final class RowPrefetcher {
     pendingBatchCount++;
     prefetchKeys(
         commands
-            .map(RowPrefetcher::listWrites)
+            .flatMap(RowPrefetcher::streamWrites)
             .filter(writes -> writes.size() <= MAX_KEY_COUNT)
             .flatMap(List::stream)
-            .filter(write -> write.kind() != Write.Kind.INSERT && write.kind() != Write.Kind.EVALUATED)
+            .filter(
+                write -> write.kind() != Write.Kind.INSERT && write.kind() != Write.Kind.EVALUATED)
             .map(Write::key),
         () -> pendingBatchCount--);
   }
@@ -78,11 +79,12 @@ public final class RowPrefetcher {
     return pendingBatchCount > 0;
   }
 
-  private static List<Write> listWrites(Bytes command) {
+  private static Stream<List<Write>> streamWrites(Bytes command) {
     return switch (GroupState.decodeCommand(command)) {
-      case Command.Commit commit -> commit.writes();
-      case Command.Prepare prepare -> prepare.writes();
-      default -> List.of();
+      case Command.Commit commit -> Stream.of(commit.writes());
+      case Command.Prepare prepare -> Stream.of(prepare.writes());
+      case Command.Batch batch -> batch.commands().stream().flatMap(RowPrefetcher::streamWrites);
+      default -> Stream.empty();
     };
   }
 

@@ -1,12 +1,12 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.server.LeaderLog;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.server.Call;
 import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.LeaderLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,8 @@ public final class SharedReads {
   /** The calls that await the next execution of each recently executed request. */
   private final Map<Request.SnapshotRead, List<Call>> callsByRequest = new HashMap<>();
 
-  public SharedReads(GroupContext group, LeaderLog log, BiConsumer<Request.SnapshotRead, Call> executor) {
+  public SharedReads(
+      GroupContext group, LeaderLog log, BiConsumer<Request.SnapshotRead, Call> executor) {
     this.group = group;
     this.log = log;
     this.executor = executor;
