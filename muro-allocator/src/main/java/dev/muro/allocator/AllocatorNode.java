@@ -4,10 +4,12 @@ import dev.muro.allocator.AllocatorMessage.LedGroup;
 import dev.muro.allocator.AllocatorMessage.NodeReport;
 import dev.muro.allocator.AllocatorMessage.RoundTripUpdate;
 import dev.muro.allocator.AllocatorMessage.SiteReport;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.SampleReservoir;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.WorkloadSampler;
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
@@ -147,14 +149,17 @@ public final class AllocatorNode {
             1,
             MAX_DEMAND_FACTOR);
     List<LedGroup> groups = reporter.listLedGroups();
+    NodeResources resources =
+        utilization.smoothResources(dependencies.resources().get(), loopDelayNanos, demandFactor);
     sendMessage(
         SiteAgent.findAgent(topology, self, transport),
         new NodeReport(
             sampler.drain().stream().map(sample -> sample.multiplyWeight(demandFactor)).toList(),
             access == null ? List.of() : statementReporter.drainCounts(access.statements()),
             groups,
-            utilization.smoothResources(
-                dependencies.resources().get(), loopDelayNanos, demandFactor),
+            topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS)
+                ? resources
+                : resources.withFileSystem(null),
             roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));

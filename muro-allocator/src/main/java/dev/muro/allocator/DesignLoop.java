@@ -62,7 +62,9 @@ final class DesignLoop {
   private long lastCatalogVersion;
   private double maxPauseSeconds;
   private boolean isReading;
+  private boolean wasRewriting;
   private double rewriteExpectedUntilSeconds = Double.NEGATIVE_INFINITY;
+  private List<Span> expectedRewriteSpans = List.of();
   private volatile @Nullable NetworkModel measuredNetwork;
 
   DesignLoop(Environment environment, AllocatorDependencies dependencies) {
@@ -88,9 +90,9 @@ final class DesignLoop {
     return planning;
   }
 
-  /** Returns whether a rewrite is about to start, for which the running moves must end. */
-  boolean expectsRewrite() {
-    return getNowSeconds() < rewriteExpectedUntilSeconds;
+  /** Returns the keys of the rewrites that are about to start, whose running moves must end. */
+  List<Span> listExpectedRewriteSpans() {
+    return getNowSeconds() < rewriteExpectedUntilSeconds ? expectedRewriteSpans : List.of();
   }
 
   CopyGains getCopyGains() {
@@ -101,16 +103,18 @@ final class DesignLoop {
   void runIfDue(
       PlannerAccess planner, ClusterState cluster, Workload workload, Consumer<Decision> starter) {
     double startSeconds = getNowSeconds();
-    if (cluster.pendingMoves().containsKey(Decision.NO_GROUP)) {
+    boolean isRewriting = cluster.pendingMoves().containsKey(Decision.NO_GROUP);
+    if (wasRewriting && !isRewriting) {
       // The rewrite of another table often follows.
       rewriteExpectedUntilSeconds = startSeconds + MIN_INTERVAL_SECONDS;
     }
+    wasRewriting = isRewriting;
     // During a failure the layout is temporary, and the nodes have more urgent work.
     if (startSeconds < nextRoundSeconds
         || isReading
         || cluster.policy().paused()
         || !cluster.deadNodes().containsAll(cluster.suspectNodes())
-        || cluster.pendingMoves().containsKey(Decision.NO_GROUP)) {
+        || isRewriting) {
       return;
     }
     nextRoundSeconds = startSeconds + MIN_INTERVAL_SECONDS;
@@ -158,7 +162,8 @@ final class DesignLoop {
                       "the design search took {} s and found {}",
                       durationSeconds,
                       result.copyGains());
-                  if (result.expectsRewrite()) {
+                  if (!result.expectedRewriteSpans().isEmpty()) {
+                    expectedRewriteSpans = result.expectedRewriteSpans();
                     rewriteExpectedUntilSeconds = getNowSeconds() + 2 * MIN_INTERVAL_SECONDS;
                     nextRoundSeconds = getNowSeconds() + MIN_INTERVAL_SECONDS;
                   }

@@ -326,7 +326,7 @@ final class GlobalAllocator {
             Families.of(
                 dependencies.catalog().get(),
                 policy.constraints(),
-                design.expectsRewrite(),
+                design.listExpectedRewriteSpans(),
                 listUncommittedPlacements()),
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,

@@ -30,7 +30,8 @@ final class UtilizationMeter {
         measured.freeDiskBytes(),
         utilization,
         movableUtilization,
-        measured.isDegraded());
+        measured.isDegraded(),
+        measured.fileSystem());
   }
 
   private static double addSample(double average, double sample) {

@@ -3,12 +3,18 @@ package dev.muro.server;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.common.IdlePolling;
 import dev.muro.exec.JavaThreadCpuClock;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the node's cores, free disk space and CPU use. Confined to the node loop. */
 final class ResourceMeter {
 
   private final Path storeDirectory;
+  private final NodeResources.@Nullable FileSystem fileSystem;
   private long lastNanos = System.nanoTime();
   private long lastCpuNanos = IdlePolling.readWorkNanos();
   private final JavaThreadCpuClock threadClock = new JavaThreadCpuClock();
@@ -16,6 +22,25 @@ final class ResourceMeter {
 
   ResourceMeter(Path storeDirectory) {
     this.storeDirectory = storeDirectory;
+    this.fileSystem = identifyFileSystem(storeDirectory);
+  }
+
+  /**
+   * Returns the file system of {@code directory}, or null where Linux does not identify it. Clones
+   * of a running virtual machine have the same boot identifier, so the host name counts too.
+   */
+  static NodeResources.@Nullable FileSystem identifyFileSystem(Path directory) {
+    try {
+      String name =
+          Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+              + Files.readString(Path.of("/proc/sys/kernel/hostname"))
+              + Files.getAttribute(directory, "unix:dev");
+      return new NodeResources.FileSystem(
+          UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits(),
+          Files.getFileStore(directory).getTotalSpace());
+    } catch (IOException | UnsupportedOperationException _) {
+      return null;
+    }
   }
 
   /** Returns the resources, with the utilization since the last call. */
@@ -31,7 +56,8 @@ final class ResourceMeter {
             storeDirectory.toFile().getUsableSpace(),
             (cpuNanos - lastCpuNanos) / coreNanos,
             (threadCpuNanos - lastThreadCpuNanos) / coreNanos,
-            false);
+            false,
+            fileSystem);
     lastNanos = nowNanos;
     lastCpuNanos = cpuNanos;
     lastThreadCpuNanos = threadCpuNanos;

@@ -4,16 +4,21 @@ import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.ClusterState;
 import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.GroupId;
 import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.cost.Objective;
 import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -63,14 +68,14 @@ public final class DesignSearch {
    * The output of one round.
    *
    * @param parents the keys to follow from {@code rowsToRead}; null without any
-   * @param expectsRewrite whether one is about to pay back, and has yet to start
+   * @param expectedRewriteSpans the keys of the rewrites that are about to pay back or start
    */
   public record Result(
       Optional<Decision> rewrite,
       CopyGains copyGains,
       List<SampledRow.Request> rowsToRead,
       @Nullable ParentCandidates parents,
-      boolean expectsRewrite) {}
+      List<Span> expectedRewriteSpans) {}
 
   private record Opportunity(double seconds, double forgoneScore) {}
 
@@ -114,22 +119,37 @@ public final class DesignSearch {
             options,
             elapsedSeconds,
             change ->
-                input.cluster().pendingMoves().isEmpty()
+                !hasPendingMove(input, change)
                     && !hotRows.isAffectedBy(input.environment().catalog(), change));
-    boolean expectsRewrite =
+    List<Span> expectedRewriteSpans =
         options.stream()
-            .anyMatch(
+            .filter(
                 option ->
                     option.price()
                         <= Objects.requireNonNull(opportunities.get(Subject.of(option.change())))
                                 .forgoneScore()
-                            + option.gain() * CONFIRMATION_SECONDS);
+                            + option.gain() * CONFIRMATION_SECONDS)
+            .flatMap(
+                option ->
+                    Families.listRewriteSpans(input.environment().catalog(), option.change())
+                        .stream())
+            .toList();
     return new Result(
         rewrite,
         copyGains,
         rowsToRead,
         rowsToRead.isEmpty() ? null : new ParentCandidates(input.environment()),
-        expectsRewrite);
+        expectedRewriteSpans);
+  }
+
+  /** A group that is missing from the reports may hold any keys. */
+  private static boolean hasPendingMove(Input input, LayoutChange change) {
+    List<Span> spans = Families.listRewriteSpans(input.environment().catalog(), change);
+    Set<GroupId> movingIds = new HashSet<>(input.cluster().pendingMoves().keySet());
+    input.cluster().groups().stream()
+        .filter(group -> SpanSets.intersect(spans, group.spans()).isEmpty())
+        .forEach(group -> movingIds.remove(group.id()));
+    return !movingIds.isEmpty();
   }
 
   private static boolean isJoint(Input input) {
@@ -240,8 +260,8 @@ public final class DesignSearch {
   /**
    * Ski rental, as for copies: rewrite once the forgone savings equal the price.
    *
-   * @param mayStart false during other moves, which the placing of the new key spaces would abort,
-   *     and for a table with {@link HotRows}
+   * @param mayStart false during moves of its groups, which the placing of the new key spaces would
+   *     abort, and for a table with {@link HotRows}
    */
   private Optional<Decision> chooseRewrite(
       List<RewriteOption> options, double elapsedSeconds, Predicate<LayoutChange> mayStart) {

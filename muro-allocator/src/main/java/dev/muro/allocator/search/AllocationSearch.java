@@ -60,16 +60,15 @@ public final class AllocationSearch {
   }
 
   private void planStorage(RoundContext round, Workload workload) {
-    if (round.cluster.families().isRewriting()) {
-      return;
-    }
     BulkLoadPlanner bulkLoads = new BulkLoadPlanner(round, workload);
     SizePlanner sizes = new SizePlanner(round, workload);
     for (GroupWorkload group : round.groups) {
       GroupState state = group.state();
       boolean hasClients =
           group.traffic().isSignificant() || histories.getHistory(state).hasProvenLeader();
-      if (round.isMovable(state) && !round.cluster.hasSuspectVoter(state.assignment())) {
+      if (round.isMovable(state)
+          && !round.isRewriting(state)
+          && !round.cluster.hasSuspectVoter(state.assignment())) {
         bulkLoads.planGroup(state, hasClients);
         // A pending opportunity may cut the group by origin, which is the better cut.
         if (round.isIdle(state) && !histories.getHistory(state).hasNewOpportunity()) {

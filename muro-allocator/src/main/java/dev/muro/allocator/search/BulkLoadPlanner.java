@@ -273,10 +273,17 @@ final class BulkLoadPlanner {
       if (!round.cluster.isOneLeaderEnough(current.leader())) {
         spreadOverSite(group, history);
       }
-    } else if (loaderNode != null && isMovableLoad(group)) {
-      // An election has moved the leader.
+    } else if (loaderNode != null && (isMovableLoad(group) || !hasRequestedFamily(group))) {
+      // An election has moved the leader. Its return copies nothing, so any size will do.
       reassignToLoader(group, new Assignment(loaderNode, current.voters(), List.of()));
     }
+  }
+
+  private boolean hasRequestedFamily(GroupState group) {
+    Families families = round.cluster.families();
+    return families.cutByKeySpace(group.spans()).keySet().stream()
+        .map(id -> families.getFamily(id).keySpaceIds().getFirst())
+        .anyMatch(round.histories.requestedRootIds::contains);
   }
 
   private boolean isMovableLoad(GroupState group) {

@@ -5,98 +5,135 @@ import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
- * Moves copies off the nodes that exceed their {@link DiskUsage} quota, those that cost least per
- * byte first.
+ * Moves copies off the file systems that exceed their {@link DiskUsage} limit, those that cost
+ * least per freed byte first.
  */
 final class DiskBalancer {
-  /** The copies of a node that are priced in one round: the coldest. */
+  /** The copies of a file system that are priced in one round: the coldest. */
   private static final int MAX_CANDIDATE_COUNT = 8;
 
   /** A smaller copy frees too little for a move. */
   private static final long MIN_MOVED_BYTES = GroupState.MIN_SPLIT_BYTES;
 
-  private record Option(GroupState group, Assignment target, double scorePerByte) {}
+  private record Copy(GroupState group, NodeId node) {}
+
+  private record Option(Copy copy, Assignment target, double scorePerByte) {}
 
   private final RoundContext round;
+  private final Map<SiteId, List<NodeId>> nodesBySite = new HashMap<>();
 
   DiskBalancer(RoundContext round) {
     this.round = round;
   }
 
   void planMoves() {
-    Map<NodeId, List<GroupState>> groupsByNode = new TreeMap<>();
+    // The groups of a failed leader are missing from the sums.
+    if (round.histories.hasRecentFailover()) {
+      return;
+    }
+    boolean hasPeak =
+        round.topology.getSites().stream().anyMatch(round.histories.pressure::isAtPeak);
+    Map<FileSystems.Key, List<Copy>> copiesByFileSystem = new TreeMap<>();
     for (GroupState group : round.cluster.groups()) {
-      if (group.sizeBytes() >= MIN_MOVED_BYTES
-          && group.sizeBytes() <= SizePlanner.MAX_GROUP_BYTES
-          && !round.cluster.hasSuspectVoter(group.assignment())) {
-        group.assignment().voters().stream()
-            .filter(this::exceedsQuota)
-            .forEach(node -> groupsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(group));
+      for (NodeId node : group.assignment().voters()) {
+        if (group.sizeBytes() >= MIN_MOVED_BYTES
+            && round.disks.getExcessBytes(node) > 0
+            && (!hasPeak || round.disks.isNearlyFull(node))
+            && !round.cluster.hasSuspectVoter(group.assignment())
+            && !round.isRewriting(group)
+            && !group.assignment().readLeaseHolders().contains(node)) {
+          copiesByFileSystem
+              .computeIfAbsent(FileSystems.Key.of(round.cluster, node), _ -> new ArrayList<>())
+              .add(new Copy(group, node));
+        }
       }
     }
-    groupsByNode.entrySet().stream()
+    copiesByFileSystem.values().stream()
         .sorted(
-            Comparator.comparingDouble(entry -> round.disks.getUnusedQuotaBytes(entry.getKey())))
+            Comparator.comparingDouble(
+                copies -> -round.disks.getExcessBytes(copies.getFirst().node())))
         .toList()
-        .forEach(entry -> relieveNode(entry.getKey(), entry.getValue()));
+        .forEach(this::relieveFileSystem);
   }
 
-  private void relieveNode(NodeId node, List<GroupState> groups) {
+  private void relieveFileSystem(List<Copy> copies) {
     List<Option> options =
-        groups.stream()
-            .filter(
-                group ->
-                    round.isMovable(group) && !group.assignment().readLeaseHolders().contains(node))
+        copies.stream()
+            .filter(copy -> round.isMovable(copy.group()))
             .sorted(
                 Comparator.comparingDouble(
-                    group ->
-                        round.loads.getWorkload(group).traffic().getRequestsPerSecond()
-                            / group.sizeBytes()))
-            .flatMap(group -> findOption(group, node).stream())
+                    copy ->
+                        round.loads.getWorkload(copy.group()).traffic().getRequestsPerSecond()
+                            / copy.group().sizeBytes()))
+            .flatMap(copy -> findOption(copy).stream())
             .limit(MAX_CANDIDATE_COUNT)
-            .sorted(Comparator.comparingDouble(Option::scorePerByte))
+            .sorted(
+                Comparator.comparing(this::removesStandbyCopy)
+                    .thenComparingDouble(Option::scorePerByte))
             .toList();
-    String reason = "free the disk of " + round.topology.getNode(node).name();
     for (Option earlier : options) {
-      if (exceedsQuota(node)) {
+      Copy copy = earlier.copy();
+      if (round.disks.getExcessBytes(copy.node()) > 0 && round.isIdle(copy.group())) {
         // A decision of this loop may have filled the target.
-        findOption(earlier.group(), node)
-            .ifPresent(
-                option ->
-                    round.reassignGroup(
-                        option.group(), option.target(), Decision.Kind.REBALANCE, reason, 0));
+        findOption(copy).ifPresent(this::takeOption);
       }
+    }
+  }
+
+  private void takeOption(Option option) {
+    Copy copy = option.copy();
+    String reason = "free the disk of " + round.topology.getNode(copy.node()).name();
+    if (round.reassignGroup(copy.group(), option.target(), Decision.Kind.REBALANCE, reason, 0)) {
+      round.histories.getHistory(copy.group()).evictingNodes.add(copy.node());
     }
   }
 
   /**
-   * A leader stays in its site. A follower goes to its own site, or else to the nearest one with
-   * unused quota.
+   * Commits wait for the copy at the standby site, which no score shows before their clients do.
    */
-  private Optional<Option> findOption(GroupState group, NodeId node) {
+  private boolean removesStandbyCopy(Option option) {
+    Placement target = option.target().toPlacement(round.topology);
+    SiteId site = round.topology.getSiteOf(option.copy().node());
+    return !target.copies().contains(site)
+        && site.equals(round.cluster.findStandbySite(target.leader()))
+        && round.alignment.findAnchor(option.copy().group()).isEmpty();
+  }
+
+  /**
+   * A leader stays in its site. A follower goes to its own site, or else to the nearest one with
+   * unused quota. File systems with less than their share of all bytes go first.
+   */
+  private Optional<Option> findOption(Copy copy) {
+    GroupState group = copy.group();
     Assignment assignment = group.assignment();
     Placement current = assignment.toPlacement(round.topology);
     PlacementSearch search = round.getSearch(group);
-    boolean leads = node.equals(assignment.leader());
+    boolean leads = copy.node().equals(assignment.leader());
     GroupDemand demand =
         new GroupDemand(
             round.loads.getWorkload(group).traffic(),
             group.sizeBytes(),
             round.cluster.copyGains().computeGains(group.bytesByKeySpace()));
-    return Stream.concat(
-            Stream.of(round.topology.getSiteOf(node)),
-            search.listByDistance(current.leader()).stream()
-                .filter(site -> !leads && !current.copies().contains(site)))
-        .flatMap(site -> findReceiver(group, site, leads).stream())
-        .findFirst()
-        .map(receiver -> assignment.replaceNode(node, receiver))
+    List<SiteId> sites =
+        Stream.concat(
+                Stream.of(round.topology.getSiteOf(copy.node())),
+                search.listByDistance(current.leader()).stream()
+                    .filter(site -> !leads && !current.copies().contains(site)))
+            .toList();
+    return findReceiver(copy, sites, round.disks::getUnusedShareBytes)
+        .or(() -> findReceiver(copy, sites, round.disks::getUnusedQuotaBytes))
+        .map(receiver -> assignment.replaceNode(copy.node(), receiver))
         .filter(target -> round.mayStartOptionalCopy(group, target))
         .map(
             target -> {
@@ -105,26 +142,32 @@ final class DiskBalancer {
                   search.computeScore(placement, demand)
                       - search.computeScore(current, demand)
                       + search.computeAmortizedPrice(current, placement, group.sizeBytes());
-              return new Option(group, target, score / group.sizeBytes());
+              return new Option(copy, target, score / group.sizeBytes());
             });
   }
 
-  private Optional<NodeId> findReceiver(GroupState group, SiteId site, boolean leads) {
-    return round.cluster.listResponsiveNodes(site).stream()
-        .filter(
-            node ->
-                round.disks.getUnusedQuotaBytes(node) >= group.sizeBytes()
-                    && round.disks.hasFreeSpace(node, group.sizeBytes()))
-        .filter(node -> !group.assignment().voters().contains(node))
-        .filter(
-            node ->
-                !leads
+  private Optional<NodeId> findReceiver(
+      Copy copy, List<SiteId> sites, ToDoubleFunction<NodeId> unusedBytesOf) {
+    GroupState group = copy.group();
+    boolean leads = copy.node().equals(group.assignment().leader());
+    Set<NodeId> evictingNodes = round.histories.getHistory(group).evictingNodes;
+    Predicate<NodeId> isSuitable =
+        node ->
+            unusedBytesOf.applyAsDouble(node) >= group.sizeBytes()
+                && round.disks.hasFreeSpace(node, group.sizeBytes())
+                && !group.assignment().voters().contains(node)
+                && evictingNodes.stream()
+                    .noneMatch(former -> round.disks.sharesFileSystem(former, node))
+                && (!leads
                     || round.loads.countLeaderShares(node) + round.loads.countLeaderShares(group)
-                        < LoadBalancer.MAX_NEW_LEADER_SHARES)
-        .max(Comparator.comparingDouble(round.disks::getUnusedQuotaBytes));
-  }
-
-  private boolean exceedsQuota(NodeId node) {
-    return round.disks.getUnusedQuotaBytes(node) < 0;
+                        < LoadBalancer.MAX_NEW_LEADER_SHARES);
+    return sites.stream()
+        .flatMap(
+            site ->
+                nodesBySite.computeIfAbsent(site, round.cluster::listResponsiveNodes).stream()
+                    .filter(isSuitable)
+                    .max(Comparator.comparingDouble(unusedBytesOf))
+                    .stream())
+        .findFirst();
   }
 }

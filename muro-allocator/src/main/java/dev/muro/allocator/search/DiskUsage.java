@@ -2,73 +2,144 @@ package dev.muro.allocator.search;
 
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** The stored bytes of every node under the layout that the pending moves will produce. */
+/**
+ * The live bytes of every file system under the layout that the pending moves will produce. Above
+ * its <em>limit</em> a file system gives up copies, and it receives them up to its lower
+ * <em>quota</em>, so no copy returns. Momentary free space only postpones a copy.
+ */
 final class DiskUsage {
-  /** A new copy needs this multiple of its size in free space, for compactions and growth. */
-  private static final double HEADROOM_FACTOR = 2;
+  /** A new copy must leave its own size free, up to this, for its log and the store's flushes. */
+  private static final long MAX_HEADROOM_BYTES = 1L << 30;
 
-  /** A node's quota exceeds its proportional share of all bytes by this factor. */
-  private static final double QUOTA_FACTOR = 1.06;
+  /** A store's level 0 holds up to 2.5 GiB, which a compaction writes again with the next level. */
+  private static final long COMPACTION_BYTES_PER_NODE = 3L << 30;
 
-  /**
-   * No quota is below this fraction of the disk: while space is plentiful, balance is worth no
-   * copy.
-   */
-  private static final double MIN_QUOTA_FRACTION = 0.5;
+  /** The reserve is at least this fraction of a large file system, for growth during the moves. */
+  private static final double MIN_RESERVE_FRACTION = 0.125;
+
+  /** No compaction writes more than the live bytes. */
+  private static final double MAX_RESERVE_FRACTION = 0.5;
+
+  /** The quota as a fraction of the capacity without the reserve. */
+  private static final double QUOTA_FRACTION = 0.9;
+
+  /** The least quota and limit as multiples of the proportional share, if all disks are full. */
+  private static final double QUOTA_SHARES = 1.06;
+
+  private static final double LIMIT_SHARES = 1.065;
+
+  private static final class Usage {
+    private final List<NodeId> nodes = new ArrayList<>();
+    private long storedBytes;
+    private long incomingBytes;
+    private long outgoingBytes;
+    private long freeBytes;
+    private long capacityBytes;
+    private boolean hasLastingExcess;
+
+    long getPlannedBytes() {
+      return storedBytes + incomingBytes - outgoingBytes;
+    }
+
+    double getReserveBytes() {
+      return Math.clamp(
+          (double) COMPACTION_BYTES_PER_NODE * nodes.size(),
+          MIN_RESERVE_FRACTION * capacityBytes,
+          MAX_RESERVE_FRACTION * capacityBytes);
+    }
+  }
 
   private final ClusterState cluster;
-  private final Map<NodeId, Long> storedBytes = new HashMap<>();
-  private final Map<NodeId, Long> incomingBytes = new HashMap<>();
-  private final Map<NodeId, Long> outgoingBytes = new HashMap<>();
-  private final double quotaFraction;
+  private final Map<FileSystems.Key, Usage> usages = new TreeMap<>();
+  private final Map<NodeId, Usage> usagesByNode = new HashMap<>();
 
+  /** All planned bytes as a fraction of all capacity. */
+  private final double meanFraction;
+
+  /** Takes the present free space for the capacity, which suits only a dry run. */
   DiskUsage(ClusterState cluster) {
+    this(cluster, new FileSystems(), 0);
+  }
+
+  /** Also adds the nodes' reports of the last {@code elapsedSeconds} to {@code fileSystems}. */
+  DiskUsage(ClusterState cluster, FileSystems fileSystems, double elapsedSeconds) {
     this.cluster = cluster;
     long totalBytes = 0;
     for (GroupState group : cluster.groups()) {
-      group
-          .assignment()
-          .voters()
-          .forEach(node -> storedBytes.merge(node, group.sizeBytes(), Long::sum));
+      group.assignment().voters().forEach(node -> getUsage(node).storedBytes += group.sizeBytes());
       Assignment planned = cluster.getPlannedAssignment(group);
       recordMove(group, planned);
       totalBytes += group.sizeBytes() * planned.voters().size();
     }
-    double capacityBytes =
-        cluster.topology().getSites().stream()
-            .flatMap(site -> cluster.listResponsiveNodes(site).stream())
-            .mapToDouble(this::getCapacityBytes)
-            .sum();
-    this.quotaFraction =
-        Math.max(MIN_QUOTA_FRACTION, QUOTA_FACTOR * totalBytes / Math.max(1, capacityBytes));
+    for (SiteId site : cluster.topology().getSites()) {
+      cluster.listResponsiveNodes(site).forEach(node -> getUsage(node).nodes.add(node));
+    }
+    usages.values().removeIf(usage -> usage.nodes.isEmpty());
+    usages.forEach(
+        (key, usage) -> {
+          NodeResources resources = cluster.getResources(usage.nodes.getFirst());
+          NodeResources.FileSystem reported = resources.fileSystem();
+          usage.freeBytes = resources.freeDiskBytes();
+          usage.capacityBytes =
+              cluster.resources().containsKey(usage.nodes.getFirst())
+                  ? fileSystems.updateCapacity(
+                      key,
+                      usage.freeBytes,
+                      usage.storedBytes,
+                      reported == null ? 0 : reported.totalBytes(),
+                      elapsedSeconds)
+                  : usage.freeBytes;
+        });
+    this.meanFraction =
+        totalBytes
+            / Math.max(1, usages.values().stream().mapToDouble(usage -> usage.capacityBytes).sum());
+    usages.forEach(
+        (key, usage) ->
+            usage.hasLastingExcess =
+                cluster.resources().containsKey(usage.nodes.getFirst())
+                    && fileSystems.confirmExcess(
+                        key, usage.getPlannedBytes() > computeLimitBytes(usage), elapsedSeconds));
   }
 
   void recordMove(GroupState group, Assignment target) {
     List<NodeId> voters = group.assignment().voters();
     target.voters().stream()
         .filter(node -> !voters.contains(node))
-        .forEach(node -> incomingBytes.merge(node, group.sizeBytes(), Long::sum));
+        .forEach(node -> getUsage(node).incomingBytes += group.sizeBytes());
     voters.stream()
         .filter(node -> !target.voters().contains(node))
-        .forEach(node -> outgoingBytes.merge(node, group.sizeBytes(), Long::sum));
+        .forEach(node -> getUsage(node).outgoingBytes += group.sizeBytes());
   }
 
   /** Returns whether the disk of {@code node} can receive a copy of {@code sizeBytes} now. */
   boolean hasFreeSpace(NodeId node, long sizeBytes) {
-    return cluster.getResources(node).freeDiskBytes()
-        >= incomingBytes.getOrDefault(node, 0L) + HEADROOM_FACTOR * sizeBytes;
+    Usage usage = getUsage(node);
+    return usage.freeBytes >= usage.incomingBytes + addHeadroom(sizeBytes);
   }
 
-  /** Returns the bytes by which {@code node} stays under its quota; negative if it exceeds it. */
+  /** As {@link #hasFreeSpace}, once the running compactions and moves have ended. */
+  boolean hasCapacity(NodeId node, long sizeBytes) {
+    Usage usage = getUsage(node);
+    return usage.capacityBytes >= usage.getPlannedBytes() + addHeadroom(sizeBytes);
+  }
+
+  private static long addHeadroom(long sizeBytes) {
+    return sizeBytes + Math.min(sizeBytes, MAX_HEADROOM_BYTES);
+  }
+
+  /** Returns the bytes by which the file system of {@code node} is under its quota, or negative. */
   double getUnusedQuotaBytes(NodeId node) {
-    return quotaFraction * getCapacityBytes(node)
-        - storedBytes.getOrDefault(node, 0L)
-        - incomingBytes.getOrDefault(node, 0L)
-        + outgoingBytes.getOrDefault(node, 0L);
+    Usage usage = getUsage(node);
+    return Math.max(
+            QUOTA_FRACTION * (usage.capacityBytes - usage.getReserveBytes()),
+            QUOTA_SHARES * meanFraction * usage.capacityBytes)
+        - usage.getPlannedBytes();
   }
 
   /** Returns the most {@link #getUnusedQuotaBytes} of a responsive node of {@code site}. */
@@ -79,7 +150,46 @@ final class DiskUsage {
         .orElse(0);
   }
 
-  private double getCapacityBytes(NodeId node) {
-    return (double) cluster.getResources(node).freeDiskBytes() + storedBytes.getOrDefault(node, 0L);
+  /**
+   * As {@link #getUnusedQuotaBytes}, for a quota that grows with all data. A copy that fits it need
+   * not move again later in a load.
+   */
+  double getUnusedShareBytes(NodeId node) {
+    Usage usage = getUsage(node);
+    return QUOTA_SHARES * meanFraction * usage.capacityBytes - usage.getPlannedBytes();
+  }
+
+  double getLimitBytes(NodeId node) {
+    return computeLimitBytes(getUsage(node));
+  }
+
+  /** Returns the bytes that the file system of {@code node} must give up, or 0. */
+  double getExcessBytes(NodeId node) {
+    Usage usage = getUsage(node);
+    // An excess that an incoming copy causes is no error of the reports.
+    return usage.hasLastingExcess || usage.incomingBytes > 0
+        ? Math.max(0, usage.getPlannedBytes() - computeLimitBytes(usage))
+        : 0;
+  }
+
+  /** Returns whether live bytes have taken half of the reserve beside {@code node}. */
+  boolean isNearlyFull(NodeId node) {
+    Usage usage = getUsage(node);
+    return usage.getPlannedBytes() > usage.capacityBytes - usage.getReserveBytes() / 2;
+  }
+
+  boolean sharesFileSystem(NodeId first, NodeId second) {
+    return FileSystems.Key.of(cluster, first).equals(FileSystems.Key.of(cluster, second));
+  }
+
+  private double computeLimitBytes(Usage usage) {
+    return Math.max(
+        usage.capacityBytes - usage.getReserveBytes(),
+        LIMIT_SHARES * meanFraction * usage.capacityBytes);
+  }
+
+  private Usage getUsage(NodeId node) {
+    return usagesByNode.computeIfAbsent(
+        node, _ -> usages.computeIfAbsent(FileSystems.Key.of(cluster, node), _ -> new Usage()));
   }
 }

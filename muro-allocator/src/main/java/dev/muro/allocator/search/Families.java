@@ -4,18 +4,23 @@ import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
 import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +36,8 @@ public final class Families {
   private final NavigableMap<Bytes, Integer> allKeySpacesByStart = new TreeMap<>();
 
   private final Map<Integer, PlacementConstraint> constraints;
-  private final boolean rewriting;
+  private final List<Span> rewrittenSpans;
+  private final Set<Integer> secondaryColumnGroupIds;
 
   /** The first key space that only an open transaction can have allocated. */
   private final int nextKeySpaceId;
@@ -46,23 +52,40 @@ public final class Families {
    * Creates the index of {@code families}.
    *
    * @param constraints by key space
-   * @param rewriting whether an online rewrite is arranging key spaces, or is about to
+   * @param rewrittenSpans the normalized keys that an online rewrite arranges, or is about to
+   * @param secondaryColumnGroupIds the key spaces of all column groups but the first of each table
    */
   public Families(
-      List<Family> families, Map<Integer, PlacementConstraint> constraints, boolean rewriting) {
-    this(families, constraints, rewriting, Catalog.RESTORING_KEY_SPACE, List.of());
+      List<Family> families,
+      Map<Integer, PlacementConstraint> constraints,
+      List<Span> rewrittenSpans,
+      Set<Integer> secondaryColumnGroupIds) {
+    this(
+        families,
+        constraints,
+        rewrittenSpans,
+        secondaryColumnGroupIds,
+        Catalog.RESTORING_KEY_SPACE,
+        List.of());
+  }
+
+  /** Creates the index of {@code families} without constraints, rewrites and column groups. */
+  public Families(List<Family> families) {
+    this(families, Map.of(), List.of(), Set.of());
   }
 
   private Families(
       List<Family> families,
       Map<Integer, PlacementConstraint> constraints,
-      boolean rewriting,
+      List<Span> rewrittenSpans,
+      Set<Integer> secondaryColumnGroupIds,
       int nextKeySpaceId,
       List<KeySpacePlacement> uncommittedPlacements) {
     this.uncommittedPlacements = uncommittedPlacements;
     this.nextKeySpaceId = nextKeySpaceId;
     this.constraints = constraints;
-    this.rewriting = rewriting;
+    this.rewrittenSpans = rewrittenSpans;
+    this.secondaryColumnGroupIds = secondaryColumnGroupIds;
     for (Family family : families) {
       for (int id : family.keySpaceIds()) {
         familiesByKeySpace.put(id, family);
@@ -80,14 +103,14 @@ public final class Families {
    * have yet.
    */
   public static Families of(Catalog catalog, Map<String, PlacementConstraint> constraintsByTable) {
-    return of(catalog, constraintsByTable, false, List.of());
+    return of(catalog, constraintsByTable, List.of(), List.of());
   }
 
-  /** The same, where {@code expectsRewrite} if one is about to start. */
+  /** The same, where a rewrite of {@code expectedRewriteSpans} is about to start. */
   public static Families of(
       Catalog catalog,
       Map<String, PlacementConstraint> constraintsByTable,
-      boolean expectsRewrite,
+      List<Span> expectedRewriteSpans,
       List<KeySpacePlacement> uncommittedPlacements) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
     KeySpacePlacement.mapConstraints(PlacementConstraint.addAll(catalog, constraintsByTable))
@@ -96,13 +119,21 @@ public final class Families {
                 constraints.put(
                     id,
                     new PlacementConstraint(placement.minCopyCount(), placement.allowedSites())));
-    boolean rewriting =
-        expectsRewrite
-            || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
+    List<Span> rewrittenSpans = new ArrayList<>(expectedRewriteSpans);
+    Set<Integer> secondaryColumnGroupIds = new HashSet<>();
+    for (TableDescriptor table : catalog.tables().values()) {
+      if (table.isBeingRewritten()) {
+        rewrittenSpans.addAll(table.listSpans());
+      }
+      for (TableLayout.Slice slice : table.layout().slices()) {
+        slice.keySpaceIds().stream().skip(1).forEach(secondaryColumnGroupIds::add);
+      }
+    }
     return new Families(
         catalog.listFamilies(),
         constraints,
-        rewriting,
+        SpanSets.normalize(rewrittenSpans),
+        secondaryColumnGroupIds,
         catalog.nextKeySpaceId(),
         uncommittedPlacements);
   }
@@ -119,8 +150,30 @@ public final class Families {
         && cutByKeySpace(spans).isEmpty();
   }
 
-  boolean isRewriting() {
-    return rewriting;
+  /** Returns whether a rewrite arranges any of the normalized {@code spans}, or is about to. */
+  boolean isRewriting(List<Span> spans) {
+    return !rewrittenSpans.isEmpty() && !SpanSets.intersect(rewrittenSpans, spans).isEmpty();
+  }
+
+  boolean isSecondaryColumnGroup(int keySpaceId) {
+    return secondaryColumnGroupIds.contains(keySpaceId);
+  }
+
+  /**
+   * Returns the keys whose groups a rewrite for {@code change} arranges at its start: those of its
+   * table and the unallocated key spaces. A new path can lead to the groups of any table.
+   */
+  public static List<Span> listRewriteSpans(Catalog catalog, LayoutChange change) {
+    if (!(change instanceof LayoutChange.Fragment)) {
+      return List.of(Span.USER);
+    }
+    List<Span> spans = new ArrayList<>();
+    spans.add(
+        new Span(
+            StorageKeys.createKey(catalog.nextKeySpaceId(), Bytes.EMPTY),
+            StorageKeys.createKey(Catalog.RESTORING_KEY_SPACE, Bytes.EMPTY)));
+    catalog.findTable(change.tableName()).ifPresent(table -> spans.addAll(table.listSpans()));
+    return SpanSets.normalize(spans);
   }
 
   boolean containsKeySpace(int keySpaceId) {

@@ -40,15 +40,14 @@ final class GroupMerger {
   private record RangeKey(Placement placement, Set<Integer> keySpaceIds) {}
 
   private final RoundContext round;
+  private final SizeLimits sizeLimits;
 
   GroupMerger(RoundContext round) {
     this.round = round;
+    this.sizeLimits = new SizeLimits(round);
   }
 
   void planMerges() {
-    if (round.cluster.families().isRewriting()) {
-      return;
-    }
     Map<MergeKey, GroupState> targets = new HashMap<>();
     Map<RangeKey, GroupWorkload> firstRanges = new HashMap<>();
     for (GroupWorkload group : round.groups) {
@@ -101,7 +100,7 @@ final class GroupMerger {
         round.loads.isSpreadWidely(getLeaderSite(target))
             && round.loads.countLeaderShares(target.assignment().leader()) > 1;
     return round.isIdle(target)
-        && fitsOneGroup(target, source)
+        && sizeLimits.fitsOneGroup(target, source)
         && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(source)
             < (isNearLimit ? LoadBalancer.MIN_HALVED_SHARES / 2 : MAX_MERGED_LEADER_SHARES);
   }
@@ -180,7 +179,7 @@ final class GroupMerger {
     if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
         && !hasOwnClients
         && !mayBeWritten
-        && (fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
+        && (sizeLimits.fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");
     }
@@ -223,6 +222,7 @@ final class GroupMerger {
 
   private boolean isQuiet(GroupState group, double seconds) {
     return round.isMovable(group)
+        && !round.isRewriting(group)
         && !round.cluster.hasSuspectVoter(group.assignment())
         && !round.cluster.getResources(group.assignment().leader()).isSaturated()
         && round.histories.getHistory(group).getQuietSeconds() >= seconds;
@@ -237,10 +237,5 @@ final class GroupMerger {
 
   private SiteId getLeaderSite(GroupState group) {
     return round.topology.getSiteOf(group.assignment().leader());
-  }
-
-  /** Returns whether {@link SizePlanner} would leave the merged group whole for a long time. */
-  private static boolean fitsOneGroup(GroupState first, GroupState second) {
-    return first.sizeBytes() + second.sizeBytes() < SizePlanner.MAX_GROUP_BYTES * 7 / 8;
   }
 }

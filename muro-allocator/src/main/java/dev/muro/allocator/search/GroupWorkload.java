@@ -75,17 +75,23 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
    * them all.
    */
   boolean isDominatedByFewSamples() {
-    return traffic
-        .findHomeSite()
-        .filter(
-            home ->
-                observations.stream()
-                        .filter(observation -> observation.origin().equals(home))
-                        .mapToInt(Observation::sampleIndex)
-                        .distinct()
-                        .count()
-                    < Traffic.MIN_SAMPLE_COUNT / 2)
-        .isPresent();
+    return traffic.findHomeSite().filter(this::hasFewSamplesFrom).isPresent();
+  }
+
+  /** Returns whether {@code site} is the busiest, by too few samples to show its rate. */
+  boolean isBusiestByFewSamples(SiteId site) {
+    double rate = traffic.getRequestsPerSecondFrom(site);
+    return traffic.demands().stream().allMatch(demand -> demand.getRequestsPerSecond() <= rate)
+        && hasFewSamplesFrom(site);
+  }
+
+  private boolean hasFewSamplesFrom(SiteId site) {
+    return observations.stream()
+            .filter(observation -> observation.origin().equals(site))
+            .mapToInt(Observation::sampleIndex)
+            .distinct()
+            .count()
+        < Traffic.MIN_SAMPLE_COUNT / 2;
   }
 
   /** Returns whether one of the newest reports has an access from {@code origin}. */

@@ -73,11 +73,18 @@ final class LoadBalancer {
             : List.of();
     history.recordImbalance(
         !parts.isEmpty() || rebalancing.isPresent(), round.times.elapsedSeconds());
+    // Of a node's groups, the smallest goes first.
+    boolean awaitsSmallerGroups =
+        history.getImbalanceSeconds() < 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND;
+    if (movesLeader && awaitsSmallerGroups) {
+      round.histories.pressure.recordBalancing(site);
+    }
     if (!history.isImbalanceConfirmed(
         (movesLeader || !parts.isEmpty()) && round.loads.isOverloaded(leader))) {
       return false;
     }
     if (!parts.isEmpty()) {
+      round.histories.pressure.recordBalancing(site);
       history.recordLoadSplit();
       round.histories.recordSplit(history, parts);
       round.splitGroup(
@@ -95,8 +102,8 @@ final class LoadBalancer {
             && (movesLeader
                 ? mayMoveLeader(group, rebalancing.get().target())
                 : mayMoveFollower(group, rebalancing.get().target()))
-            // Of a node's groups, the smallest then goes first.
-            && history.getImbalanceSeconds() >= 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+            && !awaitsSmallerGroups
+            && hasFreeSpace(group, rebalancing.get().target())
             && round.reassignGroup(
                 group,
                 rebalancing.get().target(),
@@ -105,6 +112,9 @@ final class LoadBalancer {
                 0);
     if (moved) {
       history.recordRebalancing();
+      if (movesLeader) {
+        round.histories.pressure.recordBalancing(site);
+      }
     }
     return moved;
   }
@@ -125,13 +135,14 @@ final class LoadBalancer {
     boolean isExact =
         hasProfile
             || (history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS);
-    if (shareCount > (isExact ? MAX_NODE_SHARES : MAX_NOISY_LEADER_SHARES)) {
+    NodeId leader = group.assignment().leader();
+    double maxExactShares = Math.max(MAX_NODE_SHARES, round.loads.getMaxLeaderShares(leader));
+    if (shareCount > (isExact ? maxExactShares : MAX_NOISY_LEADER_SHARES)) {
       // A part of a spread region gives up only its excess.
       return history.isSplitForLoad() && shareCount < 2
           ? shareCount
           : Math.min(Math.ceil(shareCount), round.topology.getNodesOf(site).size());
     }
-    NodeId leader = group.assignment().leader();
     boolean fitsNowhere =
         hasProfile
             && !movesLeader
@@ -153,9 +164,15 @@ final class LoadBalancer {
         || round.histories.pressure.isAtPeak(round.topology.getSiteOf(leader));
   }
 
+  private boolean hasFreeSpace(GroupState group, Assignment target) {
+    return target.voters().stream()
+        .filter(node -> !group.assignment().voters().contains(node))
+        .allMatch(node -> round.disks.hasFreeSpace(node, group.sizeBytes()));
+  }
+
   private boolean mayMoveFollower(GroupState group, Assignment target) {
     return !round.isCopyingToNewLeader()
-        && !round.cluster.families().isRewriting()
+        && !round.isRewriting(group)
         && round.mayStartOptionalCopy(group, target);
   }
 }

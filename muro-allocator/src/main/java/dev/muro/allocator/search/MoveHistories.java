@@ -25,6 +25,7 @@ final class MoveHistories {
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
   final SitePressure pressure = new SitePressure();
+  final FileSystems fileSystems = new FileSystems();
   final OriginCensus census = new OriginCensus();
   final SparseSamples sparseSamples = new SparseSamples();
 

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
 import java.util.HashSet;
@@ -71,6 +72,10 @@ final class MoveHistory {
   final LullDetector lulls = new LullDetector();
   final CompetingSites competingSites = new CompetingSites();
 
+  /** The nodes that have given up their copies for disk space. */
+  final Set<NodeId> evictingNodes = new HashSet<>();
+
+  private double maxSpanningCommitsPerSecond;
   private int newestRequestedRootId;
   private boolean hasBeenAtHome;
   private @Nullable SiteId provenLeader;
@@ -159,8 +164,23 @@ final class MoveHistory {
     copy.loaderSite = loaderSite;
     copy.maySpread = maySpread;
     copy.hasSpread = true;
+    copy.evictingNodes.addAll(evictingNodes);
     copy.recordLoadSplit();
     return copy;
+  }
+
+  /** Records the rate of the commits that a cut for size would turn into two-phase commits. */
+  void recordSpanningCommits(double commitsPerSecond) {
+    maxSpanningCommitsPerSecond = Math.max(maxSpanningCommitsPerSecond, commitsPerSecond);
+  }
+
+  /** Returns the highest such rate since the last cut for size, because a night shows none. */
+  double getMaxSpanningCommitsPerSecond() {
+    return maxSpanningCommitsPerSecond;
+  }
+
+  void clearSpanningCommits() {
+    maxSpanningCommitsPerSecond = 0;
   }
 
   @Nullable SiteId getLoaderSite() {

@@ -160,9 +160,11 @@ final class NodeChooser {
                     !current.voters().contains(node) && !cluster.getResources(node).isSaturated())
             .filter(
                 node ->
-                    disks.hasFreeSpace(node, group.sizeBytes())
+                    disks.hasCapacity(node, group.sizeBytes())
                         && (leads || disks.getUnusedQuotaBytes(node) >= group.sizeBytes()))
-            .min(Comparator.comparingDouble(loadOf));
+            .min(
+                Comparator.comparing((NodeId node) -> !disks.hasFreeSpace(node, group.sizeBytes()))
+                    .thenComparingDouble(loadOf));
     if (sibling.isEmpty()) {
       return Optional.empty();
     }

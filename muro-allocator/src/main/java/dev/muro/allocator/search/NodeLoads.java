@@ -54,6 +54,9 @@ final class NodeLoads {
   /** A large site's load profile has less noise than the sample window, so its limit is lower. */
   private static final double MAX_PROFILED_NODE_SHARES = 1.2;
 
+  /** The limit of a settled large site. Noise would take some of its many nodes over the other. */
+  private static final double MAX_SETTLED_NODE_SHARES = 1.5;
+
   /** Fewer requests do not saturate a node, so the cause is a load or a query. */
   private static final double MIN_PEAK_REQUESTS_PER_SECOND = 1_000;
 
@@ -321,9 +324,13 @@ final class NodeLoads {
 
   /** Returns the {@link #countLeaderShares(NodeId)} above which {@code node} gives up a group. */
   double getMaxLeaderShares(NodeId node) {
-    return isSpreadWidely(cluster.topology().getSiteOf(node))
+    SiteId site = cluster.topology().getSiteOf(node);
+    if (!isSpreadWidely(site)) {
+      return LoadBalancer.MAX_NODE_SHARES;
+    }
+    return pressure.isBalancing(site) || isOverloaded(node)
         ? MAX_PROFILED_NODE_SHARES
-        : LoadBalancer.MAX_NODE_SHARES;
+        : MAX_SETTLED_NODE_SHARES;
   }
 
   private double computeMeanOtherShares(SiteId site) {

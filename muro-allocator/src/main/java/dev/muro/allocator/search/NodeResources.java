@@ -1,18 +1,26 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.AddedField;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a node has to offer, as it last reported.
  *
  * @param utilization the measured share of its cores in use, or 1 if work queues on its node loop
  * @param movableUtilization the same without the compilers, the collector and compaction
  * @param isDegraded whether the node refuses to lead, for a slow disk or a lack of CPU time
+ * @param fileSystem that of its store; null until an upgrade is finalized
  */
 public record NodeResources(
     int coreCount,
     long freeDiskBytes,
     double utilization,
     double movableUtilization,
-    boolean isDegraded) {
+    boolean isDegraded,
+    @AddedField @Nullable FileSystem fileSystem) {
+  /** A file system, whose {@code id} is the same for all nodes that share it. */
+  public record FileSystem(long id, long totalBytes) {}
+
   /** Assumed for a node that has not reported, and in simulations. */
   public static final NodeResources DEFAULT = new NodeResources(2, 1L << 50, 0);
 
@@ -21,6 +29,16 @@ public record NodeResources(
 
   private static final double SATURATED_UTILIZATION = 0.75;
 
+  /** Creates the resources of a node that shares no file system. */
+  public NodeResources(
+      int coreCount,
+      long freeDiskBytes,
+      double utilization,
+      double movableUtilization,
+      boolean isDegraded) {
+    this(coreCount, freeDiskBytes, utilization, movableUtilization, isDegraded, null);
+  }
+
   /** Creates the resources of a healthy node. */
   public NodeResources(int coreCount, long freeDiskBytes, double utilization) {
     this(coreCount, freeDiskBytes, utilization, utilization, false);
@@ -28,7 +46,14 @@ public record NodeResources(
 
   /** Returns these resources with {@code isDegraded} set to {@code value}. */
   public NodeResources withDegradation(boolean value) {
-    return new NodeResources(coreCount, freeDiskBytes, utilization, movableUtilization, value);
+    return new NodeResources(
+        coreCount, freeDiskBytes, utilization, movableUtilization, value, fileSystem);
+  }
+
+  /** Returns these resources with {@code fileSystem} set to {@code value}. */
+  public NodeResources withFileSystem(@Nullable FileSystem value) {
+    return new NodeResources(
+        coreCount, freeDiskBytes, utilization, movableUtilization, isDegraded, value);
   }
 
   /** Returns whether the node has too little idle time for background work. */

@@ -47,7 +47,7 @@ final class PaybackRule {
     double copySeconds = estimateCopySeconds(option);
     // A rewrite can take minutes, and no large copy starts meanwhile.
     boolean awaitsRewrite =
-        round.cluster.families().isRewriting()
+        round.isRewriting(state)
             && copySeconds > 0
             && option.movedBytes() > BulkLoadPlanner.MAX_MOVED_BYTES;
     if ((awaitsRewrite || Math.max(0, waitSeconds) + copySeconds > INTERIM_MOVE_SECONDS)

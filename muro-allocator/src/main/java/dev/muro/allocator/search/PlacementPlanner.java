@@ -413,8 +413,7 @@ final class PlacementPlanner {
   }
 
   private void considerOption(GroupOptions source, MoveOption option, BooleanSupplier isConfirmed) {
-    if (option.gain() == 0
-        || (history.hasBeenAtHome() && source.getGroup().isDominatedByFewSamples())) {
+    if (option.gain() == 0 || restsOnFewSamples(source.getGroup(), option.target())) {
       history.clearOpportunity();
       return;
     }
@@ -429,12 +428,20 @@ final class PlacementPlanner {
         .filter(
             chosen ->
                 chosen.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
-                    || !round.cluster.families().isRewriting()
+                    || !round.isRewriting(state)
                     || !isHealthy()
                     || current.copies().containsAll(chosen.target().copies()))
         .filter(chosen -> !isPostponedBySaturation(chosen.target()))
         .filter(chosen -> !isPostponedByRestart(chosen.target()))
         .ifPresent(chosen -> takeOption(source, chosen));
+  }
+
+  /** Requests or a load have placed the group, which a few heavy samples must not overrule. */
+  private boolean restsOnFewSamples(GroupWorkload group, Placement target) {
+    return (history.hasBeenAtHome() || current.leader().equals(history.getLoaderSite()))
+        && (group.isDominatedByFewSamples()
+            || (!target.leader().equals(current.leader())
+                && group.isBusiestByFewSamples(target.leader())));
   }
 
   /** A node that has just failed may be restarting, and its clients would return to no copy. */

@@ -64,7 +64,7 @@ final class RoundContext {
                 : GroupWorkload.attributeWorkload(cluster, workload.applyProfiles()),
             histories.pressure);
     loads.updatePressure(times.elapsedSeconds());
-    this.disks = new DiskUsage(cluster);
+    this.disks = new DiskUsage(cluster, histories.fileSystems, times.elapsedSeconds());
     this.alignment = new FamilyAlignment(cluster);
     this.nodeChooser = new NodeChooser(cluster, loads, disks, alignment);
     this.copyLimits = new CopyLimits(cluster);
@@ -117,6 +117,11 @@ final class RoundContext {
         && !cluster.policy().paused()
         && !cluster.heldGroups().contains(group.id())
         && !cluster.families().holdsOnlyUncommittedTables(group.spans());
+  }
+
+  /** Returns whether an online rewrite is arranging keys of {@code group}, or is about to. */
+  boolean isRewriting(GroupState group) {
+    return cluster.families().isRewriting(group.spans());
   }
 
   /** Returns whether clients are waiting for a copy, with which less urgent ones would compete. */

@@ -32,6 +32,9 @@ final class SitePressure {
   /** Much longer than the quiet time before a merge, so that bursts do not split and merge. */
   private static final double SPREAD_MEMORY_SECONDS = 1800;
 
+  /** Two load profiles, which show the result of a move. */
+  private static final double BALANCING_SECONDS = 20;
+
   private static final double PEAK_PERIOD_SECONDS = 35 * 24 * 3600;
 
   private static final class Site {
@@ -39,6 +42,7 @@ final class SitePressure {
     private double peakUtilization;
     private boolean isAtPeak;
     private double bottleneckSeconds;
+    private double secondsSinceBalancing = Double.POSITIVE_INFINITY;
     private double excessLoadSeconds;
     private double secondsSinceSpreading = Double.POSITIVE_INFINITY;
   }
@@ -62,6 +66,7 @@ final class SitePressure {
           (mean - site.recentUtilization) * Math.min(1, elapsedSeconds / RISE_SECONDS);
       site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
       site.secondsSinceSpreading += elapsedSeconds;
+      site.secondsSinceBalancing += elapsedSeconds;
       site.isAtPeak = false;
     }
   }
@@ -115,6 +120,15 @@ final class SitePressure {
   /** Records that one node cannot lead all groups of {@code id}. */
   void requireSpreading(SiteId id) {
     getSite(id).secondsSinceSpreading = 0;
+  }
+
+  /** Records that a leader has been split or moved for the load of a node of {@code id}. */
+  void recordBalancing(SiteId id) {
+    getSite(id).secondsSinceBalancing = 0;
+  }
+
+  boolean isBalancing(SiteId id) {
+    return getSite(id).secondsSinceBalancing < BALANCING_SECONDS;
   }
 
   boolean needsSpreading(SiteId id) {

@@ -8,10 +8,13 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +22,6 @@ import java.util.stream.Stream;
  * neither a load nor the first requests meet a single leader.
  */
 final class SizePlanner {
-  /** Any disk has room for such a group, and 6 TB still make only a few thousand. */
-  static final long MAX_GROUP_BYTES = 2L << 30;
-
   /** A smaller group, or family within a group, is not worth a node of its own. */
   private static final long MIN_SPREAD_BYTES = GroupState.MIN_SPLIT_BYTES / 8;
 
@@ -32,7 +32,7 @@ final class SizePlanner {
   private static final long MIN_EXPORTED_BYTES = BulkLoadPlanner.MAX_MOVED_BYTES / 2;
 
   /** Beyond this, the small groups of a single loader leave its site too. */
-  private static final long MAX_UNEXPORTED_BYTES = 4 * MAX_GROUP_BYTES;
+  private static final long MAX_UNEXPORTED_BYTES = 4 * SizeLimits.MIN_LIMIT_BYTES;
 
   private static final double ACTIVE_SECONDS = 3;
 
@@ -41,6 +41,7 @@ final class SizePlanner {
   /** A node's share of all bytes. Groups without clients are cut down to it. */
   private final long shareBytes;
 
+  private final SizeLimits limits;
   private final boolean isLoading;
 
   /**
@@ -57,6 +58,7 @@ final class SizePlanner {
 
   SizePlanner(RoundContext round, Workload workload) {
     this.round = round;
+    this.limits = new SizeLimits(round);
     this.isLoading = !workload.bulkBatches().isEmpty();
     long totalBytes = round.cluster.groups().stream().mapToLong(GroupState::sizeBytes).sum();
     int nodeCount = round.topology.getNodeIds().size();
@@ -80,7 +82,7 @@ final class SizePlanner {
                     .sum()
                 < MAX_UNEXPORTED_BYTES;
     this.shareBytes =
-        Math.clamp(totalBytes / nodeCount, GroupState.MIN_SPLIT_BYTES, MAX_GROUP_BYTES);
+        Math.clamp(totalBytes / nodeCount, GroupState.MIN_SPLIT_BYTES, SizeLimits.MIN_LIMIT_BYTES);
     round.cluster.groups().stream()
         .filter(
             group ->
@@ -108,11 +110,16 @@ final class SizePlanner {
             && history.getLoaderSite() == null
             && round.alignment.findAnchor(group).isEmpty();
     long maxLoadedBytes = Math.max(shareBytes, favorsLoader ? BulkLoadPlanner.MAX_MOVED_BYTES : 0);
-    List<List<Span>> parts =
-        group.sizeBytes() > (isUnplaced && isLoading ? maxLoadedBytes : MAX_GROUP_BYTES)
-            ? findParts(workload)
-            : List.of();
+    List<List<Span>> parts;
+    if (group.sizeBytes() > SizeLimits.MIN_LIMIT_BYTES) {
+      parts = findPartsOfLargeGroup(workload);
+    } else if (isUnplaced && isLoading && group.sizeBytes() > maxLoadedBytes) {
+      parts = findRanges(group, shareBytes / 2, false);
+    } else {
+      parts = List.of();
+    }
     if (!parts.isEmpty()) {
+      history.clearSpanningCommits();
       if (isUnplaced && isLoading) {
         history.allowSpreading();
         parts.forEach(part -> round.histories.createPartHistory(part).allowSpreading());
@@ -130,27 +137,52 @@ final class SizePlanner {
     }
   }
 
-  /** Large key spaces that no request touches go first, so that the others stay in few groups. */
-  private List<List<Span>> findParts(GroupWorkload workload) {
+  /**
+   * Separated columns go first, and then large key spaces that no request touches, so that the rows
+   * that commit together stay in few groups.
+   */
+  private List<List<Span>> findPartsOfLargeGroup(GroupWorkload workload) {
     GroupState group = workload.state();
-    Map<Integer, List<Span>> unused = round.cluster.families().cutByKeySpace(group.spans());
-    workload.observations().forEach(observation -> unused.remove(observation.getKeySpaceId()));
-    unused
+    long minPartBytes = SizeLimits.MIN_LIMIT_BYTES / 2;
+    limits.recordSpanningCommits(workload, findRanges(group, minPartBytes, true));
+    long limitBytes =
+        limits.computeLimitBytes(group, findRanges(group, minPartBytes, false).isEmpty());
+    boolean exceedsLimit = group.sizeBytes() > limitBytes;
+    Families families = round.cluster.families();
+    Map<Integer, List<Span>> keySpaces = families.cutByKeySpace(group.spans());
+    Set<Integer> usedIds =
+        workload.observations().stream()
+            .map(Observation::getKeySpaceId)
+            .collect(Collectors.toSet());
+    List<Integer> columnIds =
+        keySpaces.keySet().stream().filter(families::isSecondaryColumnGroup).toList();
+    if (columnIds.size() < keySpaces.size()
+        && limits.sumSecondaryColumnBytes(group) >= minPartBytes
+        && (exceedsLimit || Collections.disjoint(usedIds, columnIds))) {
+      keySpaces.keySet().retainAll(columnIds);
+      return List.of(keySpaces.values().stream().flatMap(List::stream).toList());
+    }
+    if (!exceedsLimit) {
+      return List.of();
+    }
+    keySpaces
         .keySet()
-        .removeIf(id -> group.bytesByKeySpace().getOrDefault(id, 0L) < MAX_GROUP_BYTES / 2);
-    return workload.traffic().isSignificant() && !unused.isEmpty()
-        ? List.of(unused.values().stream().flatMap(List::stream).toList())
-        : findRanges(group);
+        .removeIf(
+            id ->
+                usedIds.contains(id)
+                    || group.bytesByKeySpace().getOrDefault(id, 0L) < minPartBytes);
+    return workload.traffic().isSignificant() && !keySpaces.isEmpty()
+        ? List.of(keySpaces.values().stream().flatMap(List::stream).toList())
+        : findRanges(group, limitBytes / 2, true);
   }
 
   /**
-   * Cuts between families, and within the large ones. Below {@link #MAX_GROUP_BYTES}, rows with one
-   * value of the first key column stay together.
+   * Cuts between families, and the large ones into parts of {@code partBytes}. Rows with one value
+   * of the first key column stay together, unless the group has no other cut and {@code
+   * mayCutFirstKeyValue}.
    */
-  private List<List<Span>> findRanges(GroupState group) {
-    boolean isOversized = group.sizeBytes() > MAX_GROUP_BYTES;
-    long partBytes = (isOversized ? MAX_GROUP_BYTES : shareBytes) / 2;
-
+  private List<List<Span>> findRanges(
+      GroupState group, long partBytes, boolean mayCutFirstKeyValue) {
     List<List<Span>> parts = new ArrayList<>();
     round
         .cluster
@@ -164,7 +196,7 @@ final class SizePlanner {
               if (familyBytes >= MIN_SPREAD_BYTES) {
                 int partCount = Math.clamp(familyBytes / partBytes, 1, MAX_PART_COUNT);
                 KeyCuts cuts = KeyCuts.findAtDepth(bytesBySuffix, 1, partCount);
-                if (isOversized && cuts.suffixes().isEmpty()) {
+                if (mayCutFirstKeyValue && cuts.suffixes().isEmpty()) {
                   cuts = KeyCuts.findShortest(bytesBySuffix, partCount);
                 }
                 parts.addAll(cuts.listParts(family, group));

@@ -8,6 +8,7 @@ import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
 import dev.muro.types.KeyCodec;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,59 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void electionAfterALargeLoadIsUndone() {
+    createBank(5, 5_000_000);
+    cluster.run(20, IntStream.range(0, 5).mapToObj(site -> createLoader(site, site)).toList());
+    cluster.setRegionBytes(3_000_000_000L);
+    cluster.run(20, List.of());
+
+    cluster.loseSite(new SiteId(3));
+    cluster.restoreSites();
+
+    assertThat(cluster.run(10, List.of())).allMatch(move -> move.copiedBytes() == 0);
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+  }
+
+  @Test
+  void separatedColumnsLeaveTheGroupOfTheNarrowRows() {
+    cluster = new SyntheticCluster(5, 2, 5_000_000, 0.98);
+    bank = new SyntheticBank(1, 5, true);
+    cluster.secondaryColumnGroupIds = Set.of(SyntheticBank.ARCHIVE);
+    List<SyntheticCluster.Source> loaders =
+        IntStream.range(0, 5).mapToObj(site -> createLoader(site, site)).toList();
+    for (long bytes = 5_000_000; bytes < 200_000_000_000L; bytes *= 2) {
+      cluster.setRegionBytes(bytes);
+      cluster.run(10, loaders);
+    }
+    cluster.run(200, removeIndexReads(createEvenLoad(OPERATIONS_PER_SECOND)));
+
+    for (long region = 0; region < 5; region++) {
+      GroupState narrow =
+          cluster.getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, region, 0L));
+      assertThat(narrow.sizeBytes()).isBetween(3_000_000_000L, 3_500_000_000L);
+      assertThat(narrow.bytesByKeySpace())
+          .containsOnlyKeys(SyntheticBank.ACCOUNTS, SyntheticBank.HISTORY);
+    }
+    assertThat(cluster.getGroups())
+        .filteredOn(group -> group.bytesByKeySpace().containsKey(SyntheticBank.ARCHIVE))
+        .allMatch(group -> group.sizeBytes() <= SizeLimits.MIN_LIMIT_BYTES);
+  }
+
+  @Test
+  void rewriteHoldsOnlyTheGroupsOfItsTable() {
+    convergeUnderEvenLoad();
+    cluster.rewrittenSpans = List.of(StorageKeys.createSpan(SyntheticBank.HISTORY));
+    cluster.setRegionBytes(400_000_000_000L);
+
+    List<SyntheticCluster.Move> moves = cluster.run(10, List.of());
+
+    assertThat(moves).anyMatch(move -> move.decision().reason().contains("grown"));
+    assertThat(cluster.getGroups())
+        .filteredOn(group -> group.bytesByKeySpace().containsKey(SyntheticBank.HISTORY))
+        .hasSize(SITE_COUNT);
+  }
+
+  @Test
   void regionThatGrowsAtItsLoaderIsSpreadOverDisjointNodes() {
     createBank(SITE_COUNT, 5_000_000);
     cluster.setCoreCount(1);
@@ -206,11 +260,15 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   void growingGroupsAreSplitBetweenCustomersAndStayInPlace() {
     convergeUnderEvenLoad();
     cluster.setRegionBytes(10_000_000_000L);
+    assertThat(cluster.run(60, createEvenLoad(OPERATIONS_PER_SECOND)))
+        .as("moves while the two-phase commits of a cut outweigh the size")
+        .noneMatch(move -> move.copiedBytes() > 0 || move.decision().reason().contains("grown"));
 
+    cluster.setRegionBytes(400_000_000_000L);
     assertThat(cluster.run(300, createEvenLoad(OPERATIONS_PER_SECOND)))
         .noneMatch(move -> move.copiedBytes() > 0);
-    assertThat(cluster.getGroups())
-        .allMatch(group -> group.sizeBytes() <= SizePlanner.MAX_GROUP_BYTES);
+
+    assertThat(cluster.getGroups()).allMatch(group -> group.sizeBytes() <= 100_000_000_000L);
     assertRegionalLayout();
   }
 

@@ -10,6 +10,7 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.catalog.Family;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.SpanSets;
@@ -69,7 +70,7 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
     cluster = new SyntheticCluster(SITE_COUNT, 1, 1_000_000, 0.99);
     cluster.run(50, createEvenLoad(OPERATIONS_PER_SECOND));
     cluster.setRegionBytes(280_000_000);
-    cluster.isRewriting = true;
+    cluster.rewrittenSpans = List.of(StorageKeys.createSpan(SyntheticBank.ARCHIVE));
     assertThat(getRegionPlacement(3).copies()).doesNotContain(new SiteId(4));
 
     List<Move> moves = cluster.run(36, createShiftedLoad(3, 4));

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Places 6 TB on 41 sites of 24 one-core nodes with disks of 32 GiB, in virtual time. */
+/** Places 6 TB on 41 sites of 24 one-core nodes with disks of 23 GB, in virtual time. */
 class FullSizePlacementTest extends SyntheticClusterTestBase {
   private static final int FULL_SITE_COUNT = 41;
   private static final int NODES_PER_SITE = 24;
@@ -29,6 +29,10 @@ class FullSizePlacementTest extends SyntheticClusterTestBase {
   @Test
   void disksAndLeadersAreBalancedAlsoAfterALostSite() {
     loadThroughTheSites();
+    System.out.printf(
+        "the load copied %.0f GB%n",
+        cluster.moves.stream().mapToLong(Move::copiedBytes).sum() / 1e9);
+
     runMinutes(2, createEvenLoad(PEAK_RATE));
     assertThat(Collections.max(cluster.sumBytesByNode().values())).isLessThan(MAX_NODE_BYTES);
     assertThat(computeMaxLeaderShares()).isLessThan(1.5);
@@ -51,7 +55,7 @@ class FullSizePlacementTest extends SyntheticClusterTestBase {
     bank = new SyntheticBank(Long.getLong("muro.seed", 1), FULL_SITE_COUNT, true);
     cluster.addSystemGroup();
     cluster.setCoreCount(1);
-    cluster.diskBytes = 32L << 30;
+    cluster.useDisks(1, 23_000_000_000L, 0).hasTemporaryFiles = false;
     // Only the final layout is checked, so fast copies and few rounds save time.
     cluster.copyBytesPerSecond = 1e9;
     cluster.roundIntervalSeconds = 5;

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
-import dev.muro.allocator.workload.KeyAccess;
-import dev.muro.allocator.workload.OperationSample;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -14,7 +11,6 @@ import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -177,23 +173,6 @@ class HotSiteTest extends SyntheticClusterTestBase {
                         SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, step * 50_000))
                     .leader())
         .distinct()
-        .toList();
-  }
-
-  /** Returns the traffic of nodes that have all hints. */
-  private static List<Source> removeIndexReads(List<Source> sources) {
-    Predicate<KeyAccess> isKept =
-        access -> StorageKeys.getKeySpaceId(access.key()) != SyntheticBank.ACCOUNT_INDEX;
-    return sources.stream()
-        .map(
-            source ->
-                new Source(
-                    source.site(),
-                    source.operationsPerSecond(),
-                    () ->
-                        new OperationSample(
-                            1,
-                            source.generator().get().accesses().stream().filter(isKept).toList())))
         .toList();
   }
 }

@@ -6,7 +6,6 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
-import dev.muro.testing.ExpectedFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -68,13 +67,10 @@ class LargeSiteTest extends SyntheticClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "large-site-keeps-rebalancing",
-      message = "moves under steady load.*SPLIT: spread the load over 2 nodes")
   void steadyLoadCausesNoMove() {
     splitByRequests(90);
 
-    assertThat(cluster.run(60, createEvenLoad(12_000))).as("moves under steady load").isEmpty();
+    assertThat(cluster.run(900, createEvenLoad(12_000))).as("moves under steady load").isEmpty();
   }
 
   @Test

@@ -94,7 +94,7 @@ class MissingCopiesTest {
         new ClusterState(
             topology,
             CostModel.of(TestTopologies.createNetwork(topology.getSites().size())),
-            new Families(SyntheticBank.FAMILIES, Map.of(), false),
+            new Families(SyntheticBank.FAMILIES),
             List.of(new GroupState(groupId, List.of(span), current, 1000, Map.of(), List.of())),
             Map.of(),
             Set.of(),

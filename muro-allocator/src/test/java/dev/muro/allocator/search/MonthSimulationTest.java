@@ -196,8 +196,7 @@ class MonthSimulationTest {
             TestTopologies.assignFirstNodes(topology, placement),
             SIZE_BYTES,
             Map.of(KEY_SPACE, SIZE_BYTES));
-    Families families =
-        new Families(List.of(new Family("rows", List.of(KEY_SPACE))), Map.of(), false);
+    Families families = new Families(List.of(new Family("rows", List.of(KEY_SPACE))));
     return new ClusterState(
         topology,
         costs.model(),

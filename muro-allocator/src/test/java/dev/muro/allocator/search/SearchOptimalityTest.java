@@ -147,7 +147,7 @@ class SearchOptimalityTest {
     return new ClusterState(
         problem.topology,
         problem.model,
-        new Families(TinyProblem.FAMILIES, Map.of(), false),
+        new Families(TinyProblem.FAMILIES),
         groups,
         Map.of(),
         Set.of(),

@@ -40,6 +40,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link AllocationSearch} in virtual time on the benchmark's topology. All data starts in one
@@ -77,16 +78,19 @@ final class SyntheticCluster {
   final Map<Integer, PlacementConstraint> constraints = new HashMap<>();
   List<Family> families = SyntheticBank.FAMILIES;
   CopyGains copyGains = CopyGains.NONE;
-  boolean isRewriting;
+  List<Span> rewrittenSpans = List.of();
+  Set<Integer> secondaryColumnGroupIds = Set.of();
   long searchCpuNanos;
   long maxRoundCpuNanos;
   int reportDelaySeconds;
   int roundIntervalSeconds = 2;
   double copyBytesPerSecond = 25e6;
 
-  /** If positive, the size of every disk, which the stored groups then fill. */
-  long diskBytes;
+  /** The moves that gave a node a copy that it had given up. */
+  final List<Move> returningMoves = new ArrayList<>();
 
+  private final Map<GroupId, Set<NodeId>> formerVoters = new HashMap<>();
+  private @Nullable SyntheticDisks disks;
   private final Map<Integer, LoadProfile> profiles = new HashMap<>();
   private final List<Move> runningMoves = new ArrayList<>();
 
@@ -240,15 +244,24 @@ final class SyntheticCluster {
         getGroups().getFirst().assignment());
   }
 
+  /** Gives each {@code nodesPerFileSystem} consecutive nodes a file system that the groups fill. */
+  SyntheticDisks useDisks(int nodesPerFileSystem, long totalBytes, long otherBytes) {
+    disks = new SyntheticDisks(topology, nodesPerFileSystem, totalBytes, otherBytes);
+    return disks;
+  }
+
   private void updateFreeSpace() {
-    if (diskBytes > 0) {
-      Map<NodeId, Long> bytesByNode = sumBytesByNode();
-      resources.replaceAll(
-          (node, old) ->
-              new NodeResources(
-                  old.coreCount(),
-                  diskBytes - bytesByNode.getOrDefault(node, 0L),
-                  old.utilization()));
+    if (disks == null) {
+      return;
+    }
+    Map<Long, Long> freeBytes = disks.measureFreeBytes(sumBytesByNode(), nowSecond);
+    for (NodeId node : topology.getNodeIds()) {
+      NodeResources old = resources.getOrDefault(node, NodeResources.DEFAULT);
+      long id = disks.getFileSystemId(node);
+      resources.put(
+          node,
+          new NodeResources(old.coreCount(), freeBytes.get(id), old.utilization())
+              .withFileSystem(new NodeResources.FileSystem(id, disks.totalBytes)));
     }
   }
 
@@ -319,6 +332,14 @@ final class SyntheticCluster {
     decision.listGroups().forEach(id -> pendingMoves.put(id, decision.action()));
     moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes));
     runningMoves.add(moves.getLast());
+    if (decision.action() instanceof Action.Reassign(Assignment target)) {
+      Set<NodeId> former = formerVoters.computeIfAbsent(group.id(), _ -> new HashSet<>());
+      if (target.voters().stream().anyMatch(former::contains)) {
+        returningMoves.add(moves.getLast());
+      }
+      former.addAll(group.assignment().voters());
+      target.voters().forEach(former::remove);
+    }
   }
 
   /** A new leader takes over as soon as it has its own copy. */
@@ -379,7 +400,7 @@ final class SyntheticCluster {
     return new ClusterState(
         topology,
         CostModel.of(network),
-        new Families(families, constraints, isRewriting),
+        new Families(families, constraints, rewrittenSpans, secondaryColumnGroupIds),
         getGroups(),
         pendingMoves,
         Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),

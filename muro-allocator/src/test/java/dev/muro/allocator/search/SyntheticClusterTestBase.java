@@ -4,6 +4,9 @@ import static dev.muro.allocator.search.SyntheticBank.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -11,6 +14,7 @@ import dev.muro.cost.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -122,5 +126,22 @@ abstract class SyntheticClusterTestBase {
 
   static SiteId[] toSites(int... indexes) {
     return IntStream.of(indexes).mapToObj(SiteId::new).toArray(SiteId[]::new);
+  }
+
+  /** Returns the traffic of nodes that have all hints. */
+  static List<Source> removeIndexReads(List<Source> sources) {
+    Predicate<KeyAccess> isKept =
+        access -> StorageKeys.getKeySpaceId(access.key()) != SyntheticBank.ACCOUNT_INDEX;
+    return sources.stream()
+        .map(
+            source ->
+                new Source(
+                    source.site(),
+                    source.operationsPerSecond(),
+                    () ->
+                        new OperationSample(
+                            1,
+                            source.generator().get().accesses().stream().filter(isKept).toList())))
+        .toList();
   }
 }

@@ -1,0 +1,72 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.NodeId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What each file system can hold in live bytes. A compaction or a dropped copy takes free space for
+ * minutes, so the capacity is the highest sum of free and live bytes in a longer window. See
+ * journal/disk-balancing.md.
+ */
+final class FileSystems {
+  /** Several compactions of a load. Other programs' files count after one or two such periods. */
+  private static final double PERIOD_SECONDS = 600;
+
+  /** Longer than the leaders of a split group report its bytes twice. */
+  private static final double EXCESS_CONFIRMATION_SECONDS = 15;
+
+  /** A node that reports no file system has one of its own. */
+  record Key(long id, boolean isReported) implements Comparable<Key> {
+    static Key of(ClusterState cluster, NodeId node) {
+      NodeResources.FileSystem reported = cluster.getResources(node).fileSystem();
+      return reported == null ? new Key(node.value(), false) : new Key(reported.id(), true);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return Comparator.comparing(Key::isReported).thenComparingLong(Key::id).compare(this, other);
+    }
+  }
+
+  private static final class Window {
+    private double elapsedSeconds;
+    private long previousMaxBytes;
+    private long maxBytes;
+    private double excessSeconds;
+  }
+
+  private final Map<Key, Window> windows = new HashMap<>();
+
+  /**
+   * Records that {@code freeBytes} were left beside {@code liveBytes}, and returns the capacity.
+   * The first period assumes that the nodes have all {@code totalBytes}, which is 0 if unknown.
+   */
+  long updateCapacity(
+      Key key, long freeBytes, long liveBytes, long totalBytes, double elapsedSeconds) {
+    Window window = windows.get(key);
+    if (window == null) {
+      window = new Window();
+      window.previousMaxBytes = totalBytes;
+      windows.put(key, window);
+    }
+    window.elapsedSeconds += elapsedSeconds;
+    if (window.elapsedSeconds >= PERIOD_SECONDS) {
+      window.elapsedSeconds = 0;
+      window.previousMaxBytes = window.maxBytes;
+      window.maxBytes = 0;
+    }
+    window.maxBytes = Math.max(window.maxBytes, freeBytes + liveBytes);
+    long capacityBytes = Math.max(window.previousMaxBytes, window.maxBytes);
+    return totalBytes > 0 ? Math.min(totalBytes, capacityBytes) : capacityBytes;
+  }
+
+  /** Records whether {@code key} is above its limit, and returns whether that has lasted. */
+  boolean confirmExcess(Key key, boolean hasExcess, double elapsedSeconds) {
+    Window window = Objects.requireNonNull(windows.get(key));
+    window.excessSeconds = hasExcess ? window.excessSeconds + elapsedSeconds : 0;
+    return window.excessSeconds >= EXCESS_CONFIRMATION_SECONDS;
+  }
+}
