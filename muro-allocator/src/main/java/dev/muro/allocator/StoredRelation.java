@@ -53,6 +53,22 @@ public record StoredRelation(
                 KeyColumn.listKeyColumns(catalog, table, index),
                 listNames(table, index.listReadColumns()),
                 listIndexConditions(table, index)));
+        for (int slice = 0;
+            layout.isIndexSliced(index) && slice < layout.slices().size();
+            slice++) {
+          int keySpaceId = layout.getIndexKeySpaceId(slice, index);
+          if (keySpaceId != TableLayout.NOT_STORED) {
+            List<String> conditions = new ArrayList<>(listIndexConditions(table, index));
+            conditions.addAll(listSliceConditions(table, slice));
+            relations.add(
+                new StoredRelation(
+                    index.name(),
+                    keySpaceId,
+                    KeyColumn.listKeyColumns(catalog, table, index),
+                    listNames(table, index.listReadColumns()),
+                    conditions));
+          }
+        }
       }
     }
     for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {

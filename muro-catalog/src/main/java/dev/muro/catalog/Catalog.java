@@ -212,7 +212,7 @@ public record Catalog(
       }
       table.indexes().stream()
           .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
-          .forEach(index -> families.add(new Family(index.name(), List.of(index.keySpaceId()))));
+          .forEach(index -> families.add(new Family(index.name(), table.listKeySpaces(index))));
     }
     listObjects(SequenceDescriptor.class)
         .forEach(
@@ -484,9 +484,12 @@ public record Catalog(
     if (table.shadow() != null && !table.shadow().changesPath()) {
       keySpaceIds.addAll(table.shadow().table().listKeySpaces());
     }
-    table.listStoredIndexes().stream()
-        .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
-        .forEach(index -> keySpaceIds.remove(index.keySpaceId()));
+    Stream.concat(Stream.of(table), Stream.ofNullable(table.shadow()).map(Shadow::table))
+        .forEach(
+            form ->
+                form.indexes().stream()
+                    .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
+                    .forEach(index -> form.listKeySpaces(index).forEach(keySpaceIds::remove)));
     childrenByParentId
         .getOrDefault(table.id(), List.of())
         .forEach(child -> keySpaceIds.addAll(listFamilyKeySpaces(child, childrenByParentId)));

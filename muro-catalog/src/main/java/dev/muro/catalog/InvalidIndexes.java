@@ -122,6 +122,7 @@ public final class InvalidIndexes {
       result.add(
           indexes.contains(index) ? index.withCurrentMatches().withKeySpace(keySpaceId++) : index);
     }
-    return catalog.putTable(table.withIndexes(result));
+    return catalog.putTable(
+        new TableFactory(catalog, keySpaceId).sliceNewIndexes(table.withIndexes(result)));
   }
 }

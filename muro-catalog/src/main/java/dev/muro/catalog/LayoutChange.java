@@ -3,7 +3,9 @@ package dev.muro.catalog;
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,13 @@ public sealed interface LayoutChange {
   }
 
   private static Optional<List<?>> describeTable(Catalog catalog, String name) {
-    return catalog.findTable(name).map(table -> List.of(table.id(), table.columns()));
+    return catalog
+        .findTable(name)
+        .map(table -> List.of(table.id(), table.columns(), Fragment.of(table)));
   }
 
   /**
-   * Sets the column groups and the slices. Suffixes and secondary indexes stay.
+   * Sets the column groups and the slices. Suffixes stay.
    *
    * <p>A part that only loses columns, or only gains or loses rows, keeps its key space. Of the
    * groups that are cut from one, the last keeps it, so list the widest group last.
@@ -39,26 +43,74 @@ public sealed interface LayoutChange {
    *     groups
    * @param sliceColumn a column, or {@link TableLayout#UNSLICED}
    * @param sliceBounds the lower bounds of the slices after the first, in the key format
+   * @param sliceStates by lower bound. Unless it is empty, the slices are whole, and one without a
+   *     state is {@link SliceState#LISTED}
    */
   record Fragment(
-      String tableName, List<List<Integer>> columnGroups, int sliceColumn, List<Bytes> sliceBounds)
+      String tableName,
+      List<List<Integer>> columnGroups,
+      int sliceColumn,
+      List<Bytes> sliceBounds,
+      @AddedField Map<Bytes, SliceState> sliceStates)
       implements LayoutChange {
+    /** Creates a change whose slices are not whole. */
+    public Fragment(
+        String tableName,
+        List<List<Integer>> columnGroups,
+        int sliceColumn,
+        List<Bytes> sliceBounds) {
+      this(tableName, columnGroups, sliceColumn, sliceBounds, Map.of());
+    }
+
     /** Returns the change that leaves {@code table} as it is. */
     public static Fragment of(TableDescriptor table) {
       TableLayout layout = table.layout();
+      Map<Bytes, SliceState> states = new TreeMap<>();
+      for (TableLayout.Slice slice : layout.slices()) {
+        if (slice.state() != null) {
+          states.put(slice.lowerBound(), slice.state());
+        }
+      }
       return new Fragment(
           table.name(),
           layout.columnGroups().stream().skip(1).toList(),
           layout.sliceColumn(),
-          layout.slices().stream().skip(1).map(TableLayout.Slice::lowerBound).toList());
+          layout.slices().stream().skip(1).map(TableLayout.Slice::lowerBound).toList(),
+          states);
     }
 
     public Fragment withColumnGroups(List<List<Integer>> groups) {
-      return new Fragment(tableName, groups, sliceColumn, sliceBounds);
+      return new Fragment(tableName, groups, sliceColumn, sliceBounds, sliceStates);
     }
 
     public Fragment withSlices(int column, List<Bytes> bounds) {
-      return new Fragment(tableName, columnGroups, column, bounds);
+      Map<Bytes, SliceState> states = sliceStates;
+      if (column != sliceColumn && !sliceStates.isEmpty()) {
+        states = column == TableLayout.UNSLICED ? Map.of() : Map.of(Bytes.EMPTY, SliceState.LISTED);
+      }
+      return new Fragment(tableName, columnGroups, column, bounds, states);
+    }
+
+    /**
+     * Sets the state of the slice that begins at {@code lowerBound}, and makes all slices whole.
+     */
+    public Fragment withSliceState(Bytes lowerBound, SliceState state) {
+      Map<Bytes, SliceState> states = new TreeMap<>(sliceStates);
+      states.put(lowerBound, state);
+      return new Fragment(tableName, columnGroups, sliceColumn, sliceBounds, states);
+    }
+
+    /**
+     * Makes the slices whole if this changes those of {@code table}. With {@code hasHistory}, the
+     * first slice of an unsliced table gets no directory entries, so its rows are not rewritten.
+     */
+    public Fragment withWholeSlices(TableDescriptor table, boolean hasHistory) {
+      if (sliceColumn == TableLayout.UNSLICED || !sliceStates.isEmpty() || equals(of(table))) {
+        return this;
+      }
+      return withSliceState(
+          Bytes.EMPTY,
+          hasHistory && !table.layout().isSliced() ? SliceState.PROBED : SliceState.LISTED);
     }
   }
 

@@ -18,6 +18,7 @@ final class LayoutFactory {
   private static final int MAX_PART_COUNT = 256;
 
   private final TableDescriptor table;
+  private final boolean reusesKeySpaces;
   private final IntSupplier keySpaceAllocator;
 
   /** The key spaces of {@code table} that no part of the new layout has taken yet. */
@@ -26,6 +27,7 @@ final class LayoutFactory {
   /** Creates a factory whose parts keep key spaces of {@code table} if {@code reusesKeySpaces}. */
   LayoutFactory(TableDescriptor table, boolean reusesKeySpaces, IntSupplier keySpaceAllocator) {
     this.table = table;
+    this.reusesKeySpaces = reusesKeySpaces;
     this.keySpaceAllocator = keySpaceAllocator;
     this.reusableKeySpaces = new HashSet<>(reusesKeySpaces ? table.listKeySpaces() : List.of());
   }
@@ -54,19 +56,43 @@ final class LayoutFactory {
         keySpaceIds[group] =
             chooseKeySpace(groups.get(group), group == 0, change.sliceColumn(), values);
       }
-      slices.add(new TableLayout.Slice(values.start(), List.of(keySpaceIds)));
+      SliceState state =
+          isSliced && !change.sliceStates().isEmpty()
+              ? change.sliceStates().getOrDefault(values.start(), SliceState.LISTED)
+              : null;
+      slices.add(new TableLayout.Slice(values.start(), List.of(keySpaceIds), Map.of(), state));
     }
-    TableLayout layout = new TableLayout(groups, change.sliceColumn(), List.copyOf(slices));
+    boolean keepsDirectory =
+        isSliced
+            && table.layout().sliceColumn() == change.sliceColumn()
+            && reusableKeySpaces.contains(table.id())
+            && !needsNewDirectory(slices);
+    TableLayout layout =
+        new TableLayout(
+            groups,
+            change.sliceColumn(),
+            List.copyOf(slices),
+            keepsDirectory && table.layout().mayHaveStaleKeys());
     int id = layout.getKeySpaceId(0, 0);
     if (isSliced) {
-      boolean keepsKeys =
-          table.layout().sliceColumn() == change.sliceColumn()
-              && reusableKeySpaces.contains(table.id());
-      id = keepsKeys ? table.id() : keySpaceAllocator.getAsInt();
+      id = keepsDirectory ? table.id() : keySpaceAllocator.getAsInt();
     }
     List<IndexDescriptor> indexes = new ArrayList<>(table.indexes());
     indexes.set(0, table.getClusteredIndex().withKeySpace(id));
-    return table.withStorage(indexes, layout);
+    return new SlicedIndexFactory(table, reusesKeySpaces, keySpaceAllocator)
+        .sliceIndexes(table.withStorage(indexes, layout));
+  }
+
+  /**
+   * A new directory drops the entries of closing slices at once. It is filled by a scan of each
+   * slice that does not cover all keys, which would not pay once any are closed.
+   */
+  private boolean needsNewDirectory(List<TableLayout.Slice> slices) {
+    TableLayout old = table.layout();
+    return slices.getFirst().state() == null
+        ? old.hasWholeSlices()
+        : old.slices().stream().noneMatch(TableLayout.Slice::isClosed)
+            && slices.stream().anyMatch(TableLayout.Slice::isClosed);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table.
  *
- * @param id the key space of its clustered index. That is column group 0, or in a sliced table a
- *     key-only fragment whose rows have just the key columns and the slice column
+ * @param id the key space of its clustered index. That is column group 0, or in a sliced table the
+ *     key directory, whose entries have just the key columns and the slice column
  * @param parentKey the foreign key that derives its clustering path; null for a root table. An
  *     inferred one is not among {@code foreignKeys}
  * @param suffixDepth the number of values in a row's suffix
@@ -144,9 +145,28 @@ public record TableDescriptor(
   /** Returns the key spaces of all indexes and parts, without those of the shadow. */
   public List<Integer> listKeySpaces() {
     return Stream.concat(
-            indexes.stream().map(IndexDescriptor::keySpaceId), layout.listKeySpaces().stream())
+            indexes.stream().map(IndexDescriptor::keySpaceId),
+            layout.slices().stream().flatMap(slice -> slice.listKeySpaces().stream()))
         .distinct()
         .toList();
+  }
+
+  /** Returns the key space of {@code index}, and those that hold its keys in whole slices. */
+  public List<Integer> listKeySpaces(IndexDescriptor index) {
+    Set<Integer> keySpaceIds = new LinkedHashSet<>(List.of(index.keySpaceId()));
+    for (int slice = 0; layout.hasWholeSlices() && slice < layout.slices().size(); slice++) {
+      keySpaceIds.add(
+          index.kind() == IndexDescriptor.Kind.CLUSTERED
+              ? layout.getKeySpaceId(slice, 0)
+              : layout.getIndexKeySpaceId(slice, index));
+    }
+    keySpaceIds.remove(TableLayout.NOT_STORED);
+    return List.copyOf(keySpaceIds);
+  }
+
+  /** Returns whether {@link #listKeySpaces()} contains {@code keySpaceId}. */
+  public boolean usesKeySpace(int keySpaceId) {
+    return withShadow(null).usesAnyKeySpace(Set.of(keySpaceId));
   }
 
   /** Returns whether the table or its shadow has one of {@code keySpaceIds}. */
@@ -157,7 +177,7 @@ public record TableDescriptor(
       }
     }
     for (TableLayout.Slice slice : layout.slices()) {
-      if (!Collections.disjoint(keySpaceIds, slice.keySpaceIds())) {
+      if (!Collections.disjoint(keySpaceIds, slice.listKeySpaces())) {
         return true;
       }
     }
@@ -335,7 +355,7 @@ public record TableDescriptor(
         List.copyOf(newIndexes),
         foreignKeys,
         checks,
-        newLayout,
+        newLayout.retainIndexes(newIndexes),
         shadow);
   }
 
@@ -349,7 +369,8 @@ public record TableDescriptor(
                 IntStream.range(columns.size(), newColumns.size()).boxed())
             .toList());
     TableLayout newLayout =
-        new TableLayout(List.copyOf(groups), layout.sliceColumn(), layout.slices());
+        new TableLayout(
+            List.copyOf(groups), layout.sliceColumn(), layout.slices(), layout.mayHaveStaleKeys());
     return new TableDescriptor(
         id,
         newName,

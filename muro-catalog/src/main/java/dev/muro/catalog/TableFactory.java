@@ -153,15 +153,26 @@ final class TableFactory {
               : catalog.getTable(key.referencedTable());
       foreignKeys.add(resolveForeignKey(table.columns(), key, target));
     }
-    return result.withConstraints(
-        foreignKeys, Stream.concat(table.checks().stream(), additions.checks().stream()).toList());
+    return sliceNewIndexes(result)
+        .withConstraints(
+            foreignKeys,
+            Stream.concat(table.checks().stream(), additions.checks().stream()).toList());
+  }
+
+  /** Gives the indexes that {@code table} has just gained their key spaces in its slices. */
+  TableDescriptor sliceNewIndexes(TableDescriptor table) {
+    return table.layout().hasWholeSlices()
+        ? new SlicedIndexFactory(table, true, () -> nextKeySpaceId++).sliceIndexes(table)
+        : table;
   }
 
   TableDescriptor assignNewKeySpaces(TableDescriptor table) {
     TableDescriptor result = fragmentTable(table, LayoutChange.Fragment.of(table), false);
     List<IndexDescriptor> indexes = new ArrayList<>(result.indexes());
     for (int position = 1; position < indexes.size(); position++) {
-      indexes.set(position, indexes.get(position).withKeySpace(nextKeySpaceId++));
+      if (!result.layout().isIndexSliced(indexes.get(position))) {
+        indexes.set(position, indexes.get(position).withKeySpace(nextKeySpaceId++));
+      }
     }
     return result.withIndexes(indexes);
   }
@@ -265,18 +276,19 @@ final class TableFactory {
       }
     }
     checkNameIsFree(table.name(), name);
-    return appendIndex(
-        table,
-        name,
-        List.copyOf(columns),
-        descendingColumns,
-        definition.unique(),
-        false,
-        List.copyOf(expressions),
-        definition.predicate(),
-        definition.options() == null
-            ? null
-            : definition.options().selectKeys(writtenColumns, List.copyOf(columns)));
+    return sliceNewIndexes(
+        appendIndex(
+            table,
+            name,
+            List.copyOf(columns),
+            descendingColumns,
+            definition.unique(),
+            false,
+            List.copyOf(expressions),
+            definition.predicate(),
+            definition.options() == null
+                ? null
+                : definition.options().selectKeys(writtenColumns, List.copyOf(columns))));
   }
 
   private TableDescriptor appendIndex(

@@ -1,12 +1,17 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +27,17 @@ import org.jspecify.annotations.Nullable;
  * @param columnGroups disjoint, sorted lists of column indexes that cover all columns
  * @param sliceColumn the column whose value selects a row's slice, or {@link #UNSLICED}
  * @param slices in ascending order; an unsliced table has one
+ * @param mayHaveStaleKeys whether the key directory can have entries of rows in dropped slices
  */
-public record TableLayout(List<List<Integer>> columnGroups, int sliceColumn, List<Slice> slices) {
+public record TableLayout(
+    List<List<Integer>> columnGroups,
+    int sliceColumn,
+    List<Slice> slices,
+    @AddedField boolean mayHaveStaleKeys) {
   public static final int UNSLICED = -1;
+
+  /** The key space of an index in a slice that {@link SliceState#omitsOrderIndexes}. */
+  public static final int NOT_STORED = 0;
 
   /**
    * The rows whose slice column is at least {@code lowerBound} and below that of the next slice.
@@ -32,19 +45,92 @@ public record TableLayout(List<List<Integer>> columnGroups, int sliceColumn, Lis
    *
    * @param lowerBound a value in the format of {@link KeyCodec}; empty for the first slice
    * @param keySpaceIds the key space of each column group
+   * @param indexKeySpaceIds the key space of each sliced index, by {@link
+   *     IndexDescriptor#keySpaceId}
+   * @param state null unless the layout {@link #hasWholeSlices}
    */
-  public record Slice(Bytes lowerBound, List<Integer> keySpaceIds) {}
+  public record Slice(
+      Bytes lowerBound,
+      List<Integer> keySpaceIds,
+      @AddedField Map<Integer, Integer> indexKeySpaceIds,
+      @AddedField @Nullable SliceState state) {
+    public boolean isClosed() {
+      return state != null && state.isClosed();
+    }
+
+    /** Returns the key spaces of its parts and of its stored indexes. */
+    public List<Integer> listKeySpaces() {
+      return indexKeySpaceIds.isEmpty()
+          ? keySpaceIds
+          : Stream.concat(keySpaceIds.stream(), indexKeySpaceIds.values().stream())
+              .filter(id -> id != NOT_STORED)
+              .toList();
+    }
+
+    Slice withIndexKeySpaces(Map<Integer, Integer> newIds) {
+      return new Slice(lowerBound, keySpaceIds, newIds, state);
+    }
+  }
 
   /** Returns the layout that stores whole rows of {@code columnCount} columns in one key space. */
   static TableLayout createUnfragmented(int columnCount, int keySpaceId) {
     return new TableLayout(
         List.of(IntStream.range(0, columnCount).boxed().toList()),
         UNSLICED,
-        List.of(new Slice(Bytes.EMPTY, List.of(keySpaceId))));
+        List.of(new Slice(Bytes.EMPTY, List.of(keySpaceId), Map.of(), null)),
+        false);
   }
 
   public boolean isSliced() {
     return sliceColumn != UNSLICED;
+  }
+
+  /**
+   * Returns whether the slices have their own indexes, and a {@link SliceLocator} finds a row.
+   * Otherwise a sliced table has every key in its directory, as protocol 9 requires.
+   */
+  public boolean hasWholeSlices() {
+    return slices.getFirst().state() != null;
+  }
+
+  public boolean isIndexSliced(IndexDescriptor index) {
+    Map<Integer, Integer> keySpaceIds = slices.getFirst().indexKeySpaceIds();
+    return !keySpaceIds.isEmpty() && keySpaceIds.containsKey(index.keySpaceId());
+  }
+
+  /** Returns where the secondary {@code index} has the rows of a slice, or {@link #NOT_STORED}. */
+  public int getIndexKeySpaceId(int sliceIndex, IndexDescriptor index) {
+    return slices
+        .get(sliceIndex)
+        .indexKeySpaceIds()
+        .getOrDefault(index.keySpaceId(), index.keySpaceId());
+  }
+
+  /** Returns the key spaces of the closed slices. They can still be written. */
+  public List<Integer> listClosedKeySpaces() {
+    return slices.stream()
+        .filter(Slice::isClosed)
+        .flatMap(slice -> slice.listKeySpaces().stream())
+        .toList();
+  }
+
+  TableLayout withSlices(List<Slice> newSlices) {
+    return new TableLayout(columnGroups, sliceColumn, List.copyOf(newSlices), mayHaveStaleKeys);
+  }
+
+  /** Returns this layout without the key spaces of other indexes than {@code indexes}. */
+  TableLayout retainIndexes(List<IndexDescriptor> indexes) {
+    List<Integer> ids = indexes.stream().map(IndexDescriptor::keySpaceId).toList();
+    if (ids.containsAll(slices.getFirst().indexKeySpaceIds().keySet())) {
+      return this;
+    }
+    List<Slice> newSlices = new ArrayList<>();
+    for (Slice slice : slices) {
+      Map<Integer, Integer> retained = new LinkedHashMap<>(slice.indexKeySpaceIds());
+      retained.keySet().retainAll(ids);
+      newSlices.add(slice.withIndexKeySpaces(Collections.unmodifiableMap(retained)));
+    }
+    return withSlices(newSlices);
   }
 
   /** Returns whether the rows lie in more than one key space. */

@@ -6,6 +6,7 @@ package dev.muro.common;
  * protocol version, it deletes these constants, with the code that runs without them.
  */
 public enum ClusterFeature {
+  WHOLE_SLICES(10, "a table with whole slices"),
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
   TAILS(10, "reads of a parent's first rows from its tail"),

@@ -407,7 +407,7 @@ public final class StatementPlan {
     columnsByTable.computeIfAbsent(read.table().id(), _ -> new BitSet()).or(columns);
     keySpaceIds.addAll(read.table().layout().listKeySpaces(columns, SliceRange.ALL));
     if (access != null) {
-      keySpaceIds.add(access.index().keySpaceId());
+      keySpaceIds.addAll(read.table().listKeySpaces(access.index()));
     }
     if (access != null
         && access.index().requiredEqualityColumns() > 0
@@ -416,8 +416,9 @@ public final class StatementPlan {
       for (TableDescriptor ancestor = catalog.findParent(read.table());
           ancestor != null && !ancestor.isKeyedByPrimaryKey();
           ancestor = catalog.findParent(ancestor)) {
-        keySpaceIds.add(ancestor.id());
-        keySpaceIds.add(ancestor.findUniqueIndex(ancestor.primaryKey()).orElseThrow().keySpaceId());
+        keySpaceIds.addAll(ancestor.listKeySpaces(ancestor.getClusteredIndex()));
+        keySpaceIds.addAll(
+            ancestor.listKeySpaces(ancestor.findUniqueIndex(ancestor.primaryKey()).orElseThrow()));
       }
     }
     return read.forUpdate();

@@ -218,7 +218,9 @@ public final class SchemaChanger {
         rewrites.startJob(
             stored -> {
               notices.clear();
-              BoundStatement.SchemaChange change = binder.apply(stored);
+              BoundStatement.SchemaChange change =
+                  new WholeSlices(store.getTopology(), tableSizes)
+                      .adaptChange(binder.apply(stored), stored.catalog());
               statement.set(change);
               return recordDroppedColumns(
                   stored.catalog(),

@@ -250,7 +250,8 @@ public final class SchemaTransaction {
     CatalogLock.checkNotRestoring(original);
     isUndone = false;
     Catalog before = current.catalog();
-    editSchema(change, context);
+    editSchema(
+        new WholeSlices(store.getTopology(), tableSizes).adaptChange(change, before), context);
     if (!current.catalog().equals(before)) {
       setCatalog(
           Ownership.assignNewObjects(

@@ -2,6 +2,7 @@ package dev.muro.table;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
@@ -14,14 +15,20 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A transaction over a sorted map, without concurrency, deferred checks or reverse scans. It stores
- * a delta as if it were a value.
+ * A transaction over a sorted map, without concurrency. It checks absence at once, and stores a
+ * delta as if it were a value.
  */
 public final class MemoryTransaction implements KvTransaction {
   private final NavigableMap<Bytes, Bytes> values = new TreeMap<>();
 
   /** The keys of all point reads. */
   final List<Bytes> readKeys = new ArrayList<>();
+
+  /** The keys that existed at their {@link #putAbsent}, after which no commit may succeed. */
+  final List<Bytes> wronglyAbsentKeys = new ArrayList<>();
+
+  /** A scan may return fewer rows than it asks for. */
+  int maxPageRows = Integer.MAX_VALUE;
 
   CompletableFuture<Void> confirmation = CompletableFuture.completedFuture(null);
 
@@ -35,6 +42,7 @@ public final class MemoryTransaction implements KvTransaction {
   Runnable captureState() {
     NavigableMap<Bytes, Bytes> saved = new TreeMap<>(values);
     return () -> {
+      wronglyAbsentKeys.clear();
       values.clear();
       values.putAll(saved);
     };
@@ -56,11 +64,16 @@ public final class MemoryTransaction implements KvTransaction {
       }
       case ReadRequest.Scan scan -> {
         List<KeyValue> rows = listEntries(scan.span());
-        yield rows.size() <= scan.maxRows()
-            ? new ReadResult(rows, null)
-            : new ReadResult(
-                rows.subList(0, scan.maxRows()),
-                new Span(rows.get(scan.maxRows()).key(), scan.span().end()));
+        rows = scan.reverse() ? rows.reversed() : rows;
+        int rowCount = Math.min(scan.maxRows(), maxPageRows);
+        if (rows.size() <= rowCount) {
+          yield new ReadResult(rows, null);
+        }
+        yield new ReadResult(
+            rows.subList(0, rowCount),
+            scan.reverse()
+                ? new Span(scan.span().start(), rows.get(rowCount - 1).key())
+                : new Span(rows.get(rowCount).key(), scan.span().end()));
       }
     };
   }
@@ -82,7 +95,23 @@ public final class MemoryTransaction implements KvTransaction {
 
   @Override
   public void putIfAbsent(Bytes key, Bytes value) {
-    throw new UnsupportedOperationException("putIfAbsent");
+    requireAbsent(key);
+    values.put(key, value);
+  }
+
+  @Override
+  public void putAbsent(Bytes key, Bytes value) {
+    if (values.put(key, value) != null) {
+      wronglyAbsentKeys.add(key);
+    }
+  }
+
+  @Override
+  public boolean requireAbsent(Bytes key) {
+    if (values.containsKey(key)) {
+      throw new ConditionFailedException(key);
+    }
+    return true;
   }
 
   @Override

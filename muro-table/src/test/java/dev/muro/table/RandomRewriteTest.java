@@ -13,6 +13,7 @@ import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
+import dev.muro.catalog.SliceState;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
@@ -22,6 +23,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.IndexRange;
+import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
 import dev.muro.table.rewrite.RowChecksums;
@@ -30,6 +32,7 @@ import dev.muro.table.write.ConstraintChecker;
 import dev.muro.table.write.DeferredChecks;
 import dev.muro.table.write.RowEncoder;
 import dev.muro.table.write.TableWriter;
+import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
@@ -76,6 +79,7 @@ class RandomRewriteTest {
   @MethodSource("listSeeds")
   void rewrittenTablesEqualTheReference(int seed) {
     random.setSeed(seed);
+    store.maxPageRows = seed % 2 == 0 ? Integer.MAX_VALUE : 2;
     writeRandomRows(300);
     for (int step = 0; step < 25; step++) {
       Catalog target =
@@ -195,19 +199,51 @@ class RandomRewriteTest {
                 .values());
     List<ForeignKey> parentKeys =
         table.foreignKeys().stream().filter(key -> key.referencedTableId() != table.id()).toList();
-    return switch (random.nextInt(7)) {
-      case 0 ->
-          new LayoutChange.Recluster(
-              table.name(), parentKeys.get(random.nextInt(parentKeys.size())).name(), List.of());
-      case 1 ->
-          new LayoutChange.Recluster(
-              table.name(), null, random.nextBoolean() ? List.of() : List.of(1));
-      case 2 -> same.withColumnGroups(groups);
-      case 3 -> same.withColumnGroups(groups).withSlices(random.nextInt(columnCount), bounds);
-      case 4 -> same.withSlices(TableLayout.UNSLICED, List.of());
-      default ->
-          same.withSlices(table.layout().isSliced() ? same.sliceColumn() : columnCount - 2, bounds);
-    };
+    LayoutChange change =
+        switch (random.nextInt(7)) {
+          case 0 ->
+              new LayoutChange.Recluster(
+                  table.name(),
+                  parentKeys.get(random.nextInt(parentKeys.size())).name(),
+                  List.of());
+          case 1 ->
+              new LayoutChange.Recluster(
+                  table.name(), null, random.nextBoolean() ? List.of() : List.of(1));
+          case 2 -> same.withColumnGroups(groups);
+          case 3 -> same.withColumnGroups(groups).withSlices(random.nextInt(columnCount), bounds);
+          case 4 -> same.withSlices(TableLayout.UNSLICED, List.of());
+          default ->
+              same.withSlices(
+                  table.layout().isSliced() ? same.sliceColumn() : columnCount - 2, bounds);
+        };
+    return change instanceof LayoutChange.Fragment fragment
+            && fragment.sliceColumn() != TableLayout.UNSLICED
+            && random.nextInt(5) > 0
+        ? addRandomStates(random.nextInt(3) == 0 && same.sliceColumn() >= 0 ? same : fragment)
+        : change;
+  }
+
+  /** The key ranges are unrelated to the rows, so some rows need directory entries. */
+  private LayoutChange addRandomStates(LayoutChange.Fragment fragment) {
+    LayoutChange.Fragment result = fragment;
+    for (Bytes bound :
+        Stream.concat(Stream.of(Bytes.EMPTY), fragment.sliceBounds().stream()).toList()) {
+      List<Span> ranges =
+          random
+              .longs(random.nextInt(3), 0, VALUE_COUNT)
+              .mapToObj(first -> new Span(KeyCodec.encode(first), KeyCodec.encode(first + 3)))
+              .toList();
+      if (random.nextBoolean()) {
+        result =
+            result.withSliceState(
+                bound,
+                new SliceState(
+                    random.nextInt(4) == 0,
+                    random.nextBoolean(),
+                    random.nextInt(4) == 0 ? null : ranges));
+      }
+    }
+    return result;
   }
 
   private void writeRandomRows(int writeCount) {
@@ -230,7 +266,11 @@ class RandomRewriteTest {
     int columnCount = table.columns().size();
     TableWriter writer =
         new TableWriter(
-            catalog, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE);
+            catalog,
+            store,
+            KeyHints.NONE,
+            EvaluationContext.EMPTY,
+            random.nextBoolean() ? DeferredChecks.NONE : DeferredChecks.UNIQUE_KEYS);
     Object[] values =
         IntStream.rangeClosed(0, columnCount)
             .mapToObj(
@@ -265,8 +305,9 @@ class RandomRewriteTest {
           writer.updateRows(table, rows, updated, loaded);
         }
       }
+      assertThat(store.wronglyAbsentKeys).isEmpty();
       return "applied";
-    } catch (ConstraintViolationException _) {
+    } catch (ConstraintViolationException | ConditionFailedException _) {
       rollback.run();
       return "refused";
     }
@@ -297,6 +338,7 @@ class RandomRewriteTest {
         assertThat(toValues(reader.scanSuffixes(scan, StorageKeys.ALL_SUFFIXES).readAllRows()))
             .as("scan of %s", index)
             .isEqualTo(indexed);
+        checkOrder(reader, scan, indexed);
         List<List<Object>> keyed =
             indexed.stream()
                 .filter(row -> index.columns().stream().allMatch(column -> row.get(column) != null))
@@ -312,6 +354,33 @@ class RandomRewriteTest {
     }
   }
 
+  /** Reads the whole index and the rows of each leading value, in pages of one row. */
+  private static void checkOrder(TableReader reader, TableScan forward, List<List<Object>> rows) {
+    TableDescriptor table = forward.table();
+    IndexDescriptor index = forward.index();
+    int leadingColumn = index.columns().getFirst();
+    for (long value = -1; value < VALUE_COUNT; value++) {
+      Long leading = value;
+      boolean reverse = value % 2 != 0;
+      TableScan scan = new TableScan(table, index, forward.projection(), reverse, false);
+      TableCursor cursor =
+          reader.seek(scan, List.of(IndexRange.of(leading < 0 ? List.of() : List.of(leading))));
+      List<Object[]> actual = new ArrayList<>();
+      for (var page = cursor.readNext(1); page != null; page = cursor.readNext(1)) {
+        page.forEach(match -> actual.add(match.getRow()));
+      }
+      assertThat(toValues(actual))
+          .as("rows of %s in %s", leading, index)
+          .isEqualTo(
+              rows.stream()
+                  .filter(row -> leading < 0 || leading.equals(row.get(leadingColumn)))
+                  .toList());
+      assertThat(actual.stream().map(row -> RowEncoder.encodeEntry(table, index, row).key()))
+          .as("order of %s in %s", leading, index)
+          .isSortedAccordingTo(reverse ? Comparator.reverseOrder() : Comparator.naturalOrder());
+    }
+  }
+
   /** Every stored key must be one that a row can have. */
   private void checkNoLeftovers() {
     Set<Bytes> keys = new HashSet<>();
@@ -323,7 +392,10 @@ class RandomRewriteTest {
           .forEach(
               index ->
                   IndexExpressions.selectIndexedRows(index, rows)
-                      .forEach(row -> keys.add(RowEncoder.encodeEntry(table, index, row).key())));
+                      .forEach(
+                          row ->
+                              RowEncoder.encodeEntries(table, index, row)
+                                  .forEach(entry -> keys.add(entry.key()))));
     }
     assertThat(store.listEntries(Span.USER))
         .filteredOn(entry -> !keys.contains(entry.key()))
@@ -370,6 +442,7 @@ class RandomRewriteTest {
             new TableAlteration("customers", selfReference, List.of(), false), _ -> 0);
     result = addPartialIndex(addPartialIndex(result, "customers", "c4"), "accounts", "c1");
     result = addIndex(result, "accounts", false, "c1", "c4");
+    result = addIndex(result, "entries", true, "c1", "c4");
     return addIndex(result, "entries", false, "c1", "c3");
   }
 

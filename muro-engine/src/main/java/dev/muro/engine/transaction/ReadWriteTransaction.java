@@ -120,13 +120,10 @@ public final class ReadWriteTransaction extends AbstractTransaction
       if (!statement.isReadOnly() || hasOutdatedSnapshot || statement.readsAfterLock()) {
         beginLocking(context);
       }
-      if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
-        return StatementResult.ofTag(
-            new SchemaChangeExecutor(this, statement, context)
-                .executeChange(change, () -> beginStatement(bound, context, ReadPolicy.LOCK)));
-      }
-      if (statement.getAction() instanceof BoundStatement.Call call) {
-        return services.procedures().callProcedure(call, context, options.singleStatement());
+      if (statement.getAction() instanceof BoundStatement.SchemaChange
+          || statement.getAction() instanceof BoundStatement.Call) {
+        return new SchemaChangeExecutor(this, statement, context)
+            .executeStatement(() -> beginStatement(bound, context, ReadPolicy.LOCK));
       }
       boolean deferChecks = options.mayDeferChecks() && !statement.isReadOnly();
       hasDeferredChecks |= deferChecks;

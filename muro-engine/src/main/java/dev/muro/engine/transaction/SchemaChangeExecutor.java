@@ -5,9 +5,11 @@ import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.engine.EngineServices;
+import dev.muro.engine.ProcedureExecutor;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.schema.SchemaChanger;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
@@ -24,12 +26,23 @@ import org.jspecify.annotations.Nullable;
 record SchemaChangeExecutor(
     ReadWriteTransaction owner, CompiledStatement statement, StatementContext context) {
   /**
-   * Runs {@code change}, the statement's action. {@code transactionSource} supplies a locking
-   * transaction.
-   *
-   * @return the command tag
+   * Runs the statement, a schema change or the call of a system procedure. {@code
+   * transactionSource} supplies a locking transaction.
    */
-  String executeChange(
+  StatementResult executeStatement(Supplier<KvTransaction> transactionSource) {
+    if (!(statement.getAction() instanceof BoundStatement.Call call)) {
+      return StatementResult.ofTag(
+          executeChange((BoundStatement.SchemaChange) statement.getAction(), transactionSource));
+    }
+    ProcedureExecutor procedures = owner.services.procedures();
+    return procedures
+        .findSchemaChange(call, context)
+        .map(change -> StatementResult.ofTag(executeChange(change, transactionSource)))
+        .orElseGet(() -> procedures.callProcedure(call, context, owner.options.singleStatement()));
+  }
+
+  /** Returns the command tag. */
+  private String executeChange(
       BoundStatement.SchemaChange change, Supplier<KvTransaction> transactionSource) {
     EngineServices services = owner.services;
     boolean isSingleStatement = owner.options.singleStatement();
@@ -125,6 +138,8 @@ record SchemaChangeExecutor(
   }
 
   private BoundStatement.SchemaChange bindChange(StoredCatalog locked) {
-    return statement.bindChange(locked, context.getEvaluationContext());
+    return statement.getAction() instanceof BoundStatement.Call call
+        ? owner.services.procedures().findSchemaChange(call, context).orElseThrow()
+        : statement.bindChange(locked, context.getEvaluationContext());
   }
 }

@@ -16,6 +16,7 @@ import dev.muro.replica.Layout;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -165,7 +166,7 @@ final class StatisticsCollector {
   }
 
   private TableStatistics collectTable(Catalog catalog, TableDescriptor table, long storedBytes) {
-    Span span = table.getClusteredIndex().getSpan();
+    Span span = findLargestRowSpan(table);
     int quantileCount =
         Math.clamp(
             (long) QUANTILES_PER_GROUP * layouts.get().partitionSpan(span).size(),
@@ -222,6 +223,19 @@ final class StatisticsCollector {
             : (double) storedBytes / Math.max(1, estimateSizes(List.of(readSpans)).getFirst());
     return merged.summarize(
         merged.getRowCount() * Math.max(1, scale), (double) storedBytes, quantiles);
+  }
+
+  /** Returns the key space whose keys are distributed most like those of all rows. */
+  private Span findLargestRowSpan(TableDescriptor table) {
+    List<Span> spans =
+        table.listKeySpaces(table.getClusteredIndex()).stream()
+            .map(StorageKeys::createSpan)
+            .toList();
+    if (spans.size() == 1) {
+      return spans.getFirst();
+    }
+    List<Long> sizes = awaitAdmin(admin.estimateSizes(spans));
+    return spans.get(sizes.indexOf(Collections.max(sizes)));
   }
 
   /** Cuts the table at every few {@code quantiles}, or else at its groups' boundaries. */

@@ -97,7 +97,8 @@ final class KeySpacePlacer {
       TableDescriptor table, int keySpaceId, @Nullable TableDescriptor familyMember) {
     Shadow shadow = requireNonNull(table.shadow());
     for (IndexDescriptor index : shadow.table().indexes()) {
-      if (index.keySpaceId() == keySpaceId && index.kind() == IndexDescriptor.Kind.GLOBAL) {
+      if (index.kind() == IndexDescriptor.Kind.GLOBAL
+          && shadow.table().listKeySpaces(index).contains(keySpaceId)) {
         return table.indexes().stream()
             .filter(
                 old -> old.kind() == IndexDescriptor.Kind.GLOBAL && old.name().equals(index.name()))

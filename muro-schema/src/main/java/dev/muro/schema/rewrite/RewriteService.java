@@ -125,11 +125,16 @@ public final class RewriteService implements LayoutRewriter {
 
   @Override
   public CompletableFuture<Long> startRewrite(LayoutChange change, String reason) {
-    Catalog planned = store.getCache().getCatalog();
+    return startRewrite(change, store.getCache().getCatalog(), reason);
+  }
+
+  /** As above, for a {@code change} that was chosen for the catalog {@code planned}. */
+  public CompletableFuture<Long> startRewrite(LayoutChange change, Catalog planned, String reason) {
+    PlannedChange plan = new PlannedChange(change, planned);
     return runBlocking(
         () ->
             startJob(
-                    stored -> applyPlannedChange(change, planned, stored.catalog()),
+                    stored -> plan.applyTo(stored.catalog(), store.getTopology()),
                     () -> null,
                     EvaluationContext.EMPTY,
                     reason,
@@ -140,17 +145,6 @@ public final class RewriteService implements LayoutRewriter {
                         new MuroException(
                             SqlState.INVALID_PARAMETER_VALUE,
                             "table \"" + change.tableName() + "\" already has this layout")));
-  }
-
-  /** The catalog's lock may have waited for a migration of the same tables. */
-  private static RewriteTarget applyPlannedChange(
-      LayoutChange change, Catalog planned, Catalog locked) {
-    if (!change.hasSameMeaning(planned, locked)) {
-      throw new MuroException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "table \"" + change.tableName() + "\" has changed since its layout was chosen");
-    }
-    return RewriteTarget.of(locked.applyLayoutChange(change));
   }
 
   @Override

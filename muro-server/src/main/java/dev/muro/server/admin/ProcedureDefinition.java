@@ -4,6 +4,8 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemProcedure;
 import dev.muro.types.SqlType;
@@ -85,6 +87,9 @@ final class ProcedureDefinition {
   private final Function<Arguments, List<@Nullable Object[]>> body;
   private int requiredCount;
 
+  /** Replaces {@link #body} unless it is null. */
+  private @Nullable Function<Arguments, CatalogEdit> editFactory;
+
   ProcedureDefinition(String name, Function<Arguments, List<@Nullable Object[]>> body) {
     this.name = name;
     this.body = body;
@@ -98,6 +103,14 @@ final class ProcedureDefinition {
           body.accept(arguments);
           return List.of();
         });
+  }
+
+  /** Returns a procedure that edits the catalog within the caller's transaction. */
+  static ProcedureDefinition ofSchemaChange(
+      String name, Function<Arguments, CatalogEdit> editFactory) {
+    ProcedureDefinition definition = new ProcedureDefinition(name, _ -> List.of());
+    definition.editFactory = editFactory;
+    return definition;
   }
 
   ProcedureDefinition addParameter(String parameterName, SqlType type) {
@@ -120,13 +133,24 @@ final class ProcedureDefinition {
         "muro", name, List.copyOf(parameters), requiredCount, List.copyOf(columns));
   }
 
+  Optional<BoundStatement.SchemaChange> findSchemaChange(
+      List<Expression> arguments, StatementContext context) {
+    return Optional.ofNullable(editFactory)
+        .map(factory -> factory.apply(evaluateArguments(arguments, context)))
+        .map(edit -> new BoundStatement.ObjectChange("CALL", List.of(edit)));
+  }
+
   List<@Nullable Object[]> runBody(List<Expression> arguments, StatementContext context) {
+    return body.apply(evaluateArguments(arguments, context));
+  }
+
+  private Arguments evaluateArguments(List<Expression> arguments, StatementContext context) {
     Map<String, @Nullable Object> values = new HashMap<>();
     for (int i = 0; i < arguments.size(); i++) {
       values.put(
           parameters.get(i).name(),
           Expressions.evaluate(arguments.get(i), context.getEvaluationContext()));
     }
-    return body.apply(new Arguments(values, context));
+    return new Arguments(values, context);
   }
 }

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -46,6 +47,7 @@ public final class SystemProcedures implements ProcedureExecutor {
         };
     Stream.of(
             JobProcedures.defineProcedures(jobs, batches),
+            SliceProcedures.defineProcedures(),
             BackupProcedures.defineProcedures(backups),
             new PolicyProcedures(topology, control, placements).defineProcedures(),
             new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),
@@ -60,6 +62,13 @@ public final class SystemProcedures implements ProcedureExecutor {
   @Override
   public List<SystemProcedure> listProcedures() {
     return List.copyOf(definitions.keySet());
+  }
+
+  @Override
+  public Optional<BoundStatement.SchemaChange> findSchemaChange(
+      BoundStatement.Call call, StatementContext context) {
+    return Objects.requireNonNull(definitions.get(call.procedure()))
+        .findSchemaChange(call.arguments(), context);
   }
 
   @Override

@@ -273,7 +273,7 @@ final class LedgerWorkload {
     assertThat(differences).as("balances minus their transfers").isEmpty();
   }
 
-  private <T> CompletableFuture<T> countResult(
+  <T> CompletableFuture<T> countResult(
       String name, Set<String> allowedErrors, CompletableFuture<T> operation) {
     return operation.handle(
         (result, failure) -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.SliceState;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
@@ -142,8 +143,26 @@ final class RewriteWorkload {
         .forEach(job -> jobs.put(job.id(), job));
     LayoutChange change =
         createChange(node.getCatalog().getTable(cluster.pickElement(TABLE_NAMES)));
+    if (change instanceof LayoutChange.Fragment fragment) {
+      change = addRandomStates(fragment);
+    }
     return Futures.await(
         node.getData().rewrites().startRewrite(change, change.getClass().getSimpleName()));
+  }
+
+  private LayoutChange addRandomStates(LayoutChange.Fragment fragment) {
+    LayoutChange.Fragment result = fragment;
+    for (Bytes bound : fragment.sliceBounds()) {
+      long first = random.nextLong(40);
+      List<Span> ranges = List.of(new Span(KeyCodec.encode(first), KeyCodec.encode(2 * first + 9)));
+      result =
+          result.withSliceState(
+              random.nextBoolean() ? bound : Bytes.EMPTY,
+              cluster.pickElement(
+                  List.of(
+                      SliceState.LISTED, SliceState.PROBED, new SliceState(true, true, ranges))));
+    }
+    return result;
   }
 
   private LayoutChange createChange(TableDescriptor table) {

@@ -39,6 +39,11 @@ public final class HintedParents {
     this.hints = hints;
   }
 
+  /** Returns whether {@code parent} needs hints, and one read of a storage key verifies each. */
+  public static boolean canVerify(TableDescriptor parent) {
+    return !parent.isKeyedByPrimaryKey() && !parent.layout().hasWholeSlices();
+  }
+
   /** Returns the hinted suffix of the parent of {@code range}, which is then due to be verified. */
   public @Nullable Bytes predictSuffix(int rangeIndex, IndexRange range) {
     if (primaryIndex.kind() != IndexDescriptor.Kind.GLOBAL) {

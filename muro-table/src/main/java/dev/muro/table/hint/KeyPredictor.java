@@ -24,6 +24,10 @@ public record KeyPredictor(Catalog catalog, KeyHints hints) {
    * @param row has the primary key's values, none of them NULL, at their column indexes
    */
   public @Nullable Bytes predictKey(TableDescriptor table, @Nullable Object[] row) {
+    if (table.layout().hasWholeSlices()) {
+      // The storage key of such a row is not the key of a stored entry.
+      return null;
+    }
     IndexDescriptor clustered = table.getClusteredIndex();
     TableDescriptor parent = catalog.findParent(table);
     List<Integer> parentColumns =

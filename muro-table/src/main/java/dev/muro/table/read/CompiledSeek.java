@@ -103,6 +103,10 @@ public final class CompiledSeek {
   }
 
   private boolean canLocateParts() {
+    if (table.layout().isIndexSliced(index)
+        || (parentKey != null && parent != null && parent.layout().hasWholeSlices())) {
+      return false;
+    }
     if (!readsParts || isCovering) {
       return true;
     }

@@ -1,6 +1,7 @@
 package dev.muro.table.read;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -16,8 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one row from its parts in one round, after one at the key-only fragment if its slice is
- * unknown.
+ * Reads one row from its parts in one round. If its slice is unknown, an earlier round asks the key
+ * directory and the slices that cover the key, which suffices if one of those has all needed
+ * columns.
  */
 final class PartLookup implements PartReader {
   static final int UNKNOWN_SLICE = -1;
@@ -28,6 +30,10 @@ final class PartLookup implements PartReader {
   private int slice;
   private boolean hasKeyEntry;
   private boolean done;
+  private long readBytes;
+
+  /** The slices that can have the row without a directory entry. */
+  private final List<Integer> probedSlices;
 
   /** Creates the lookup of {@code suffix}, whose row is in {@code slice} if it exists. */
   PartLookup(PartSelection selection, Bytes suffix, int slice) {
@@ -35,6 +41,13 @@ final class PartLookup implements PartReader {
     this.table = selection.getScan().table();
     this.suffix = suffix;
     this.slice = table.layout().slices().size() == 1 ? 0 : slice;
+    if (this.slice == UNKNOWN_SLICE && table.layout().hasWholeSlices()) {
+      SliceLocator locator = new SliceLocator(table, suffix);
+      probedSlices = locator.listProbedSlices();
+      this.slice = locator.usesDirectory() ? UNKNOWN_SLICE : probedSlices.getFirst();
+    } else {
+      probedSlices = List.of();
+    }
   }
 
   /**
@@ -56,6 +69,10 @@ final class PartLookup implements PartReader {
   public void appendRequests(List<ReadRequest> requests, int maxRows, int maxBytes) {
     if (slice == UNKNOWN_SLICE) {
       requests.add(new ReadRequest.Get(StorageKeys.createKey(table.id(), suffix)));
+      for (int probed : probedSlices) {
+        requests.add(
+            new ReadRequest.Get(StorageKeys.createKey(selection.getKeySpaceId(probed, 0), suffix)));
+      }
       return;
     }
     for (int position = 0; position < selection.getGroupCount(); position++) {
@@ -70,16 +87,19 @@ final class PartLookup implements PartReader {
     Bytes first = results.next().getValue();
     if (slice == UNKNOWN_SLICE) {
       slice = first == null ? UNKNOWN_SLICE : table.layout().findSlice(RowCodec.decode(first));
-      hasKeyEntry = first != null;
-      done = !hasKeyEntry;
+      hasKeyEntry = first != null && !table.layout().mayHaveStaleKeys();
+      done = first == null;
+      consumeProbes(results, sink);
       return;
     }
     done = true;
+    readBytes = first == null ? 0 : first.length();
     @Nullable Object[] row = first == null ? null : selection.decodeRow(slice, suffix, first);
     for (int position = 1; position < selection.getGroupCount(); position++) {
       Bytes value = results.next().getValue();
       if (row != null && value != null) {
         selection.decodeGroup(position, value, row);
+        readBytes += value.length();
       }
     }
     if (row != null) {
@@ -90,6 +110,28 @@ final class PartLookup implements PartReader {
           SqlState.SERIALIZATION_FAILURE,
           "a row of " + table.name() + " changed its slice concurrently");
     }
+  }
+
+  private void consumeProbes(Iterator<ReadResult> results, Consumer<@Nullable Object[]> sink) {
+    @Nullable Object[] found = null;
+    for (int probed : probedSlices) {
+      Bytes value = results.next().getValue();
+      @Nullable Object[] row = value == null ? null : selection.decodeRow(probed, suffix, value);
+      if (row != null) {
+        found = row;
+        slice = probed;
+        hasKeyEntry = true;
+        done = selection.getGroupCount() == 1;
+      }
+    }
+    if (found != null && done) {
+      sink.accept(found);
+    }
+  }
+
+  /** Returns the size of the values that the last round has read. */
+  long getReadBytes() {
+    return readBytes;
   }
 
   @Override

@@ -28,6 +28,10 @@ final class PartSelection {
     if (layout.isSliced()) {
       projections[0].set(layout.sliceColumn());
     }
+    if (layout.isIndexSliced(scan.index())) {
+      // A slice that does not store the index computes its keys from these.
+      scan.table().primaryKey().forEach(projections[0]::set);
+    }
   }
 
   TableScan getScan() {

@@ -236,17 +236,23 @@ public final class TableCursor implements MatchCursor {
   }
 
   private List<Pending> attachPartReaders(List<Pending> ranges) {
-    if (scan.index().kind() != IndexDescriptor.Kind.CLUSTERED || !scan.readsParts()) {
+    boolean isSlicedIndex = scan.table().layout().isIndexSliced(scan.index());
+    if (!isSlicedIndex
+        && (scan.index().kind() != IndexDescriptor.Kind.CLUSTERED || !scan.readsParts())) {
       return ranges;
     }
     PartSelection selection = new PartSelection(scan);
     List<Pending> result = new ArrayList<>(ranges.size());
     for (Pending range : ranges) {
-      PartReader parts =
-          range.isPoint()
-              ? new PartLookup(
-                  selection, StorageKeys.getSuffix(range.span().start()), PartLookup.UNKNOWN_SLICE)
-              : new PartMerger(selection, range.span());
+      PartReader parts;
+      if (isSlicedIndex) {
+        parts = new SlicedIndexReader(selection, range.span(), reader.readsSnapshot());
+      } else if (range.isPoint()) {
+        Bytes suffix = StorageKeys.getSuffix(range.span().start());
+        parts = new PartLookup(selection, suffix, PartLookup.UNKNOWN_SLICE);
+      } else {
+        parts = new PartMerger(selection, range.span());
+      }
       result.add(new Pending(range.rangeIndex(), range.span(), range.isPoint(), parts));
     }
     return result;

@@ -127,7 +127,7 @@ public final class TableReader {
     if (parent == null) {
       // An unrestricted range covers all parents, whose common suffix prefix is empty.
       parentSuffixes = Collections.nCopies(ranges.size(), Bytes.EMPTY);
-    } else if (recentRows == null || parent.isKeyedByPrimaryKey()) {
+    } else if (recentRows == null || !HintedParents.canVerify(parent)) {
       parentSuffixes = findParentSuffixes(scan.table(), parent, ranges);
     } else {
       hintedParents = new HintedParents(parent, hints);
@@ -141,7 +141,7 @@ public final class TableReader {
           index, rangeIndex, ranges.get(rangeIndex), parentSuffixes.get(rangeIndex), pending);
     }
     List<TableCursor.Match> matches = new ArrayList<>();
-    if (index.kind() == IndexDescriptor.Kind.GLOBAL && index.unique()) {
+    if (scan.usesHints()) {
       pending = readHintedRows(scan, pending, matches);
       if (source instanceof KvSnapshot snapshot && snapshot.isStale()) {
         pending = resolveStaleMisses(snapshot, scan, pending, matches);
@@ -326,9 +326,11 @@ public final class TableReader {
 
   /** As {@link #lockEntries}, without retaining the values. */
   public List<Bytes> lockStoredKeys(Collection<Bytes> keys) {
-    List<Bytes> storedKeys = new ArrayList<>();
-    visitLockedEntries(keys, (key, _) -> storedKeys.add(key));
-    return storedKeys;
+    return SlicedKeys.lockStoredKeys(catalog, this, keys);
+  }
+
+  boolean readsSnapshot() {
+    return recentRows != null;
   }
 
   /** As {@link #lockEntries}, but holds the values of only one round at a time. */
@@ -468,11 +470,9 @@ public final class TableReader {
 
   /** Returns the parent table if each of {@code ranges} begins with its primary key, or null. */
   private @Nullable TableDescriptor findRestrictedParent(TableScan scan, List<IndexRange> ranges) {
-    return scan.index().requiredEqualityColumns() == 0
-            || ranges.isEmpty()
-            || ranges.getFirst().values().isEmpty()
-        ? null
-        : catalog.findParent(scan.table());
+    boolean hasValues = !ranges.isEmpty() && !ranges.getFirst().values().isEmpty();
+    boolean isRestricted = hasValues && scan.index().requiredEqualityColumns() > 0;
+    return isRestricted ? catalog.findParent(scan.table()) : null;
   }
 
   /** Returns the suffix of each range's parent row, or null if that row is known to be absent. */

@@ -77,6 +77,13 @@ public record TableScan(
     return new TableScan(table, index, columns, false, forUpdate);
   }
 
+  /** Returns whether the keys of the index have hints. */
+  boolean usesHints() {
+    return index.kind() == IndexDescriptor.Kind.GLOBAL
+        && index.unique()
+        && !table.layout().isIndexSliced(index);
+  }
+
   /** Verifies a hint: returns whether {@code row} has {@code indexKey} in the global index. */
   boolean hasGlobalKey(@Nullable Object[] row, Bytes indexKey) {
     return IndexExpressions.hasEntry(index, row)
@@ -91,6 +98,7 @@ public record TableScan(
     }
     // A row's lock is its entry in column group 0.
     return forUpdate
+        || layout.hasWholeSlices()
         || !slices.equals(SliceRange.ALL)
         || !projection.stream().allMatch(table.listStoredColumns(table.id())::contains);
   }

@@ -49,7 +49,9 @@ public final class RowChecksums {
     Shadow shadow = requireNonNull(table.shadow());
     form = shadow.table();
     copiedSlices =
-        table.listKeySpaces().contains(form.id()) ? backfill.findMovedSlices(form) : SliceRange.ALL;
+        form.layout().hasWholeSlices() || table.usesKeySpace(form.id())
+            ? backfill.findMovedSlices(form)
+            : SliceRange.ALL;
     if (backfill.pass() == TableBackfill.Pass.CHECKSUM_SHADOW) {
       scannedCatalog = Rewrites.switchForms(backfill.catalog(), shadow.rewriteId());
       scan =

@@ -151,6 +151,7 @@ final class ShadowPaths {
     IndexDescriptor index = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     if (index.kind() != IndexDescriptor.Kind.GLOBAL
         || !index.isValid()
+        || table.layout().isIndexSliced(index)
         || !index.columns().equals(table.primaryKey())) {
       return reader.findSuffixes(table, table.primaryKey(), keys);
     }

@@ -234,14 +234,34 @@ public final class ShadowWriter {
       replaceParts(table, form, removed, added, shadow.changesPath() ? List.of() : readRows);
     }
     for (IndexDescriptor index : form.indexes().subList(1, form.indexes().size())) {
-      if (!table.indexes().contains(index)) {
+      if (!table.indexes().contains(index)
+          || (form.layout().isIndexSliced(index) && !form.layout().equals(table.layout()))) {
         replaceIndexEntries(
             table,
             index,
             IndexExpressions.selectIndexedRows(index, removed),
-            IndexExpressions.selectIndexedRows(index, added));
+            IndexExpressions.selectIndexedRows(index, added),
+            listSharedKeys(table, form, index, readRows));
       }
     }
+  }
+
+  /** Returns the keys that {@code table} has for {@code rows} in key spaces of {@code index}. */
+  private static Set<Bytes> listSharedKeys(
+      TableDescriptor table,
+      TableDescriptor form,
+      IndexDescriptor index,
+      List<@Nullable Object[]> rows) {
+    List<Integer> keySpaceIds = form.listKeySpaces(index);
+    Set<Bytes> keys = new HashSet<>(0);
+    for (IndexDescriptor own : table.indexes().subList(1, table.indexes().size())) {
+      if (!Collections.disjoint(table.listKeySpaces(own), keySpaceIds)) {
+        for (@Nullable Object[] row : IndexExpressions.selectIndexedRows(own, rows)) {
+          RowEncoder.encodeEntries(table, own, row).forEach(entry -> keys.add(entry.key()));
+        }
+      }
+    }
+    return keys;
   }
 
   /**
@@ -256,7 +276,9 @@ public final class ShadowWriter {
     Set<Bytes> readKeys = encodeRows(table, readRows).keySet();
     Map<Bytes, Bytes> newEntries = encodeRows(form, newRows);
     Set<Bytes> oldKeys = RowEncoder.listPartKeys(form, oldRows);
-    oldRows.forEach(row -> oldKeys.add(IndexKeys.getStorageKey(row)));
+    if (!form.layout().hasWholeSlices()) {
+      oldRows.forEach(row -> oldKeys.add(IndexKeys.getStorageKey(row)));
+    }
     // Only a read lets a write replace an earlier ShadowDelta of this transaction.
     List<Bytes> incrementedKeys =
         Stream.concat(oldKeys.stream(), newEntries.keySet().stream())
@@ -285,17 +307,19 @@ public final class ShadowWriter {
       TableDescriptor table, List<@Nullable Object[]> rows) {
     Map<Bytes, Bytes> entries = RowEncoder.encodeParts(table, rows);
     for (@Nullable Object[] row : rows) {
-      KeyValue entry = RowEncoder.encodeEntry(table, table.getClusteredIndex(), row);
-      entries.put(entry.key(), entry.value());
+      RowEncoder.encodeEntries(table, table.getClusteredIndex(), row)
+          .forEach(entry -> entries.put(entry.key(), entry.value()));
     }
     return entries;
   }
 
+  /** Leaves {@code sharedKeys} to the form that readers use. */
   private void replaceIndexEntries(
       TableDescriptor table,
       IndexDescriptor index,
       List<@Nullable Object[]> oldRows,
-      List<@Nullable Object[]> newRows) {
+      List<@Nullable Object[]> newRows,
+      Set<Bytes> sharedKeys) {
     Shadow shadow = requireNonNull(table.shadow());
     boolean needsCheck = shadow.isWritten() && index.unique() && !isUniqueIn(table, index);
     Set<KeyValue> oldEntries = new LinkedHashSet<>();
@@ -304,9 +328,15 @@ public final class ShadowWriter {
     List<KeyValue> addedEntries = new ArrayList<>();
     newRows.forEach(
         row -> addedEntries.addAll(RowEncoder.encodeEntries(shadow.table(), index, row)));
+    oldEntries.removeIf(entry -> sharedKeys.contains(entry.key()));
+    addedEntries.removeIf(entry -> sharedKeys.contains(entry.key()));
+    // In a shared key space, the form that readers use may have deleted an unchanged entry.
+    boolean mayShareKeySpaces =
+        table.layout().hasWholeSlices() || shadow.table().layout().hasWholeSlices();
+    boolean rewritesUnchanged = !needsCheck && (shadow.changesPath() || mayShareKeySpaces);
     for (KeyValue entry : addedEntries) {
       // The backfill writes an unchanged entry, but a moved descendant's is found only by its row.
-      boolean isSkipped = oldEntries.remove(entry) && (needsCheck || !shadow.changesPath());
+      boolean isSkipped = oldEntries.remove(entry) && !rewritesUnchanged;
       if (!isSkipped && newEntries.put(entry.key(), entry.value()) != null) {
         throw violations.createUniqueViolation(entry.key());
       }

@@ -2,6 +2,7 @@ package dev.muro.table.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -35,8 +36,17 @@ record SliceChange(TableLayout before, TableLayout after) {
             && form.checks().equals(table.checks())
             && form.listForeignKeysNotIn(table).isEmpty()
             && table.listUnfilledColumns().isEmpty()
-            && table.indexes().containsAll(form.indexes().subList(1, form.indexes().size()));
+            && form.indexes().stream()
+                .skip(1)
+                .allMatch(index -> needsOnlyGroupZero(table, form, index));
     return changesOnlySlices ? new SliceChange(table.layout(), form.layout()) : null;
+  }
+
+  private static boolean needsOnlyGroupZero(
+      TableDescriptor table, TableDescriptor form, IndexDescriptor index) {
+    return form.layout().isIndexSliced(index)
+        ? table.layout().columnGroups().getFirst().containsAll(index.listReadColumns())
+        : table.indexes().contains(index);
   }
 
   /** Returns {@code wholeScan} with only the columns of group 0, which has both slice columns. */

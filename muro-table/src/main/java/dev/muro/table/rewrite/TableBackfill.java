@@ -7,7 +7,9 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.Constraints;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Shadow;
+import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.SliceRange;
+import dev.muro.catalog.SliceState;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -35,6 +37,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -270,11 +273,21 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     if (pass == Pass.COPY && needsEveryRow(Constraints.removeUnvalidated(form))) {
       return SliceRange.ALL;
     }
-    return findMovedSlices(form);
+    return findSlices(
+        form,
+        (slice, other) ->
+            movesRows(form, slice, other)
+                || movesIndexEntries(form, slice, other)
+                || addsDirectoryEntries(form, slice, other));
   }
 
   /** Returns the slices with rows that {@code form} stores in another key space. */
   SliceRange findMovedSlices(TableDescriptor form) {
+    return findSlices(form, (slice, other) -> movesRows(form, slice, other));
+  }
+
+  /** Returns the slices that share rows with a slice of {@code form} and meet {@code needsPass}. */
+  private SliceRange findSlices(TableDescriptor form, BiPredicate<Integer, Integer> needsPass) {
     TableLayout layout = table.layout();
     int start = Integer.MAX_VALUE;
     int end = 0;
@@ -283,8 +296,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
         boolean sharesRows =
             layout.sliceColumn() != form.layout().sliceColumn()
                 || layout.getSliceValues(slice).overlaps(form.layout().getSliceValues(other));
-        if (sharesRows
-            && needsPass(layout.slices().get(slice), form.layout().slices().get(other))) {
+        if (sharesRows && needsPass.test(slice, other)) {
           start = Math.min(start, slice);
           end = slice + 1;
         }
@@ -293,20 +305,50 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     return new SliceRange(start, end);
   }
 
-  /**
-   * Returns whether the rows of both slices must be put into, or deleted from, a key space of
-   * {@code shadowSlice}.
-   */
-  private boolean needsPass(TableLayout.Slice slice, TableLayout.Slice shadowSlice) {
-    List<Integer> used = table.listKeySpaces();
-    return shadowSlice.keySpaceIds().stream()
-        .filter(id -> id != table.id() && !slice.keySpaceIds().contains(id))
-        .anyMatch(id -> pass != Pass.TRIM || used.contains(id));
+  private boolean movesRows(TableDescriptor form, int slice, int shadowSlice) {
+    List<Integer> ownIds = table.layout().slices().get(slice).keySpaceIds();
+    return form.layout().slices().get(shadowSlice).keySpaceIds().stream()
+        .anyMatch(id -> id != table.id() && !ownIds.contains(id) && isChangedByPass(id));
+  }
+
+  private boolean movesIndexEntries(TableDescriptor form, int slice, int shadowSlice) {
+    List<Integer> ownIds = listIndexKeySpaces(table, slice);
+    return listIndexKeySpaces(form, shadowSlice).stream()
+        .anyMatch(id -> !ownIds.contains(id) && isChangedByPass(id));
+  }
+
+  private static List<Integer> listIndexKeySpaces(TableDescriptor form, int slice) {
+    return form.indexes().stream()
+        .skip(1)
+        .map(index -> form.layout().getIndexKeySpaceId(slice, index))
+        .filter(id -> id != TableLayout.NOT_STORED)
+        .toList();
+  }
+
+  /** Returns whether only {@code form} has a directory entry for some rows of both slices. */
+  private boolean addsDirectoryEntries(TableDescriptor form, int slice, int shadowSlice) {
+    if (!form.layout().isSliced() || !isChangedByPass(form.id())) {
+      return false;
+    }
+    SliceState own = form.id() == table.id() ? getState(table, slice) : SliceState.PROBED;
+    return !getState(form, shadowSlice).coversKeysOf(own);
+  }
+
+  private static SliceState getState(TableDescriptor form, int slice) {
+    SliceState state = form.layout().slices().get(slice).state();
+    if (state == null) {
+      return SliceState.LISTED;
+    }
+    return SliceLocator.usesDirectory(form) ? state : SliceState.PROBED;
+  }
+
+  /** A trim leaves a key space that only the shadow has, since that is cleared as a whole. */
+  private boolean isChangedByPass(int shadowKeySpaceId) {
+    return pass != Pass.TRIM || table.usesKeySpace(shadowKeySpaceId);
   }
 
   private boolean needsEveryRow(TableDescriptor form) {
-    List<Integer> used = table.listKeySpaces();
-    return form.indexes().stream().anyMatch(index -> !used.contains(index.keySpaceId()))
+    return (!form.layout().hasWholeSlices() && !table.usesKeySpace(form.id()))
         || !table.checks().containsAll(form.checks())
         || !form.listForeignKeysNotIn(table).isEmpty()
         || !table.listUnfilledColumns().isEmpty()

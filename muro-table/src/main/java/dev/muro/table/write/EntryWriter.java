@@ -9,7 +9,6 @@ import dev.muro.table.read.TableReader;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +27,17 @@ record EntryWriter(
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
       List<IndexDescriptor> vacatedIndexes) {
+    boolean hasWrittenParts = false;
+    if (table.layout().hasWholeSlices()) {
+      SlicedRowWriter rowWriter = new SlicedRowWriter(table, transaction, reader, violations);
+      hasWrittenParts = oldRows.isEmpty() && SlicedRowWriter.canDeferClaims(table, deferredChecks);
+      if (hasWrittenParts) {
+        rowWriter.insertRows(newRows);
+      } else {
+        boolean isVacated = vacatedIndexes.contains(table.getClusteredIndex());
+        rowWriter.checkNewKeys(isVacated ? List.of() : oldRows, newRows);
+      }
+    }
     if (oldRows.isEmpty()
         && newRows.size() == 1
         && deferredChecks != DeferredChecks.NONE
@@ -36,7 +46,7 @@ record EntryWriter(
     } else {
       replaceIndexEntries(table, oldRows, newRows, vacatedIndexes);
     }
-    if (table.layout().isFragmented()) {
+    if (table.layout().isFragmented() && !hasWrittenParts) {
       replaceParts(
           table, vacatedIndexes.contains(table.getClusteredIndex()) ? List.of() : oldRows, newRows);
     }
@@ -57,10 +67,10 @@ record EntryWriter(
   /** The entries of one new row can collide only with stored ones, which the commit checks. */
   private void insertEntries(TableDescriptor table, @Nullable Object[] row) {
     for (IndexDescriptor index : table.indexes()) {
-      if (index.isInverted()) {
-        encodeEntries(table, index, Collections.singletonList(row)).forEach(transaction::putAbsent);
-      } else if (IndexExpressions.hasEntry(index, row)) {
-        KeyValue entry = RowEncoder.encodeEntry(table, index, row);
+      if (!IndexExpressions.hasEntry(index, row)) {
+        continue;
+      }
+      for (KeyValue entry : RowEncoder.encodeEntries(table, index, row)) {
         if (index.unique()) {
           transaction.putIfAbsent(entry.key(), entry.value());
         } else {

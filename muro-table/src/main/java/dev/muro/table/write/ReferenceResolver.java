@@ -104,6 +104,7 @@ record ReferenceResolver(
     if (index == null
         || index.kind() != IndexDescriptor.Kind.GLOBAL
         || !index.isValid()
+        || target.layout().isIndexSliced(index)
         || key.isInferred()
         || reader.allowsOrphans()
         // The read of a row by its primary key yields a hint for later predictions.

@@ -3,6 +3,7 @@ package dev.muro.table.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -31,8 +32,39 @@ public final class RowEncoder {
 
   private RowEncoder() {}
 
-  /** Returns the entries of {@code row} in {@code index}. Only an inverted index has several. */
+  /**
+   * Returns the stored entries of {@code row} in {@code index}. Only an inverted index has several.
+   * In whole slices, those of the clustered index are among the {@linkplain #encodeParts parts}.
+   */
   public static List<KeyValue> encodeEntries(
+      TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
+    TableLayout layout = table.layout();
+    if (!layout.hasWholeSlices()) {
+      return encodeLogicalEntries(table, index, row);
+    }
+    if (index.kind() == IndexDescriptor.Kind.CLUSTERED) {
+      checkKeySize(index, IndexKeys.getStorageKey(row));
+      return List.of();
+    }
+    if (layout.getIndexKeySpaceId(layout.findSlice(row), index) == TableLayout.NOT_STORED) {
+      return List.of();
+    }
+    return encodeLogicalEntries(table, index, row).stream()
+        .map(entry -> new KeyValue(toStoredKey(table, index, row, entry.key()), entry.value()))
+        .toList();
+  }
+
+  /** Moves {@code key}, which {@code row} has in {@code index}, to the row's slice of that. */
+  static Bytes toStoredKey(
+      TableDescriptor table, IndexDescriptor index, @Nullable Object[] row, Bytes key) {
+    TableLayout layout = table.layout();
+    return layout.isIndexSliced(index)
+        ? StorageKeys.createKey(
+            layout.getIndexKeySpaceId(layout.findSlice(row), index), StorageKeys.getSuffix(key))
+        : key;
+  }
+
+  private static List<KeyValue> encodeLogicalEntries(
       TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
     if (!index.isInverted()) {
       return List.of(encodeEntry(table, index, row));
@@ -49,7 +81,10 @@ public final class RowEncoder {
     return entries;
   }
 
-  /** Returns the entry of {@code row} in {@code index}, which is not inverted. */
+  /**
+   * Returns the entry of {@code row} in {@code index}, which is not inverted, as if no slice were
+   * whole.
+   */
   public static KeyValue encodeEntry(
       TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
     Bytes rowKey = IndexKeys.getStorageKey(row);
@@ -69,7 +104,7 @@ public final class RowEncoder {
 
   /**
    * Returns the entries of {@code rows} in the parts of {@code table} other than its clustered
-   * index.
+   * index. In whole slices, each row's directory entry follows its parts, if it needs one.
    */
   public static Map<Bytes, Bytes> encodeParts(
       TableDescriptor table, List<@Nullable Object[]> rows) {
@@ -81,6 +116,10 @@ public final class RowEncoder {
         if (group == 0 || columns.stream().anyMatch(column -> row[column] != null)) {
           entries.put(createPartKey(layout, row, group), encodeColumns(row, columns));
         }
+      }
+      if (needsDirectoryEntry(table, row)) {
+        KeyValue entry = encodeEntry(table, table.getClusteredIndex(), row);
+        entries.put(entry.key(), entry.value());
       }
     }
     return entries;
@@ -97,8 +136,17 @@ public final class RowEncoder {
       for (int group = layout.isSliced() ? 0 : 1; group < layout.columnGroups().size(); group++) {
         keys.add(createPartKey(layout, row, group));
       }
+      if (needsDirectoryEntry(table, row)) {
+        keys.add(IndexKeys.getStorageKey(row));
+      }
     }
     return keys;
+  }
+
+  private static boolean needsDirectoryEntry(TableDescriptor table, @Nullable Object[] row) {
+    return table.layout().hasWholeSlices()
+        && new SliceLocator(table, IndexKeys.getSuffix(row))
+            .needsEntry(table.layout().findSlice(row));
   }
 
   private static Bytes createPartKey(TableLayout layout, @Nullable Object[] row, int group) {

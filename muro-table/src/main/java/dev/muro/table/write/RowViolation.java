@@ -89,7 +89,8 @@ record RowViolation(int rowIndex, MuroException error) {
       List<Bytes> keys = new ArrayList<>();
       for (IndexDescriptor index : table.indexes()) {
         if (index.unique() && IndexExpressions.hasEntry(index, row)) {
-          keys.add(IndexKeys.encodeEntry(table, index, parentSuffix, row));
+          Bytes key = IndexKeys.encodeEntry(table, index, parentSuffix, row);
+          keys.add(RowEncoder.toStoredKey(table, index, row, key));
         }
       }
       keysByRow.add(keys);

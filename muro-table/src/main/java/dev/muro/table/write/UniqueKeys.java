@@ -97,9 +97,15 @@ public final class UniqueKeys {
    * @throws ConditionFailedException if one of them is stored
    */
   public static void checkWrittenKeysAreNew(KvTransaction transaction, TableDescriptor table) {
-    for (IndexDescriptor index : table.indexes()) {
-      Span span = index.getSpan();
-      List<Bytes> keys = index.unique() ? transaction.listWrittenKeys(span) : List.of();
+    List<Span> spans =
+        table.indexes().stream()
+            .filter(IndexDescriptor::unique)
+            .flatMap(index -> table.listKeySpaces(index).stream())
+            .filter(id -> id != table.id() || !table.layout().mayHaveStaleKeys())
+            .map(StorageKeys::createSpan)
+            .toList();
+    for (Span span : spans) {
+      List<Bytes> keys = transaction.listWrittenKeys(span);
       while (!keys.isEmpty()) {
         List<ReadRequest> reads =
             keys.stream()

@@ -7,6 +7,7 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -111,8 +112,9 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
         target.name());
   }
 
-  /** Reports the duplicate storage key {@code key}. */
-  public MuroException createUniqueViolation(Bytes key) {
+  /** Reports that {@code storedKey}, of an index or of its part in a slice, is a duplicate. */
+  public MuroException createUniqueViolation(Bytes storedKey) {
+    Bytes key = SliceLocator.toLogicalKey(catalog, storedKey);
     IndexDescriptor index = catalog.findIndex(StorageKeys.getKeySpaceId(key)).orElseThrow();
     TableDescriptor table = catalog.getOwner(index);
     Map<Integer, @Nullable Object> values =

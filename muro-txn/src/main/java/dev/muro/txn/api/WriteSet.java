@@ -75,6 +75,17 @@ public interface WriteSet {
   void requirePresent(Bytes key);
 
   /**
+   * Makes the commit fail with {@link ConditionFailedException} if {@code key} exists. It takes a
+   * shared lock, and makes no trip.
+   *
+   * @return false, with no effect, if this transaction has too many conditions
+   * @throws ConditionFailedException if this transaction has already put {@code key}
+   */
+  default boolean requireAbsent(Bytes key) {
+    return false;
+  }
+
+  /**
    * Makes the commit lock {@code key} and replace its value with what the leader's {@link
    * ValueTransformer} makes of it and {@code operation}. The commit fails with {@link
    * ConditionFailedException} if the key is absent or the transformer declines. Makes no trip.

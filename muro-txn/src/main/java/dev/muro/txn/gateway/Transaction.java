@@ -340,6 +340,15 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public boolean requireAbsent(Bytes key) {
+    boolean hasRoom = !buffer.hasManyConditions();
+    if (hasRoom) {
+      buffer.addCondition(key, false);
+    }
+    return hasRoom;
+  }
+
+  @Override
   public boolean transformAtCommit(Bytes key, Bytes operation) {
     return joinGuard(key, operation, buffer::addTransform);
   }

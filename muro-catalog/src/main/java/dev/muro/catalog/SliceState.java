@@ -1,0 +1,41 @@
+package dev.muro.catalog;
+
+import dev.muro.common.Span;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the rows of one slice are found. No state restricts the rows that the slice accepts.
+ *
+ * @param keyRanges bounds the last values of the suffixes that the slice <em>covers</em>: a reader
+ *     looks for such a key in the slice itself. Any other row of the slice has an entry in the
+ *     table's key directory. An empty list covers all keys, and null covers none
+ * @param isClosed whether further writes are expected to be rare
+ * @param omitsOrderIndexes whether the slice stores no entries of an index that only orders the
+ *     rows of each parent by the slice column. A reader sorts those rows instead
+ */
+public record SliceState(
+    boolean isClosed, boolean omitsOrderIndexes, @Nullable List<Span> keyRanges) {
+  /** Each row has a directory entry, so no insertion into another slice probes this one. */
+  public static final SliceState LISTED = new SliceState(false, false, null);
+
+  /** No row has a directory entry, so every insertion into the table probes this slice. */
+  public static final SliceState PROBED = new SliceState(false, false, List.of());
+
+  public boolean coversAllKeys() {
+    return keyRanges != null && keyRanges.isEmpty();
+  }
+
+  /** Returns whether this state covers every key that {@code other} covers. */
+  public boolean coversKeysOf(SliceState other) {
+    List<Span> own = keyRanges;
+    List<Span> others = other.keyRanges;
+    return others == null
+        || coversAllKeys()
+        || (own != null
+            && own.size() == others.size()
+            && IntStream.range(0, own.size())
+                .allMatch(index -> own.get(index).contains(others.get(index))));
+  }
+}
