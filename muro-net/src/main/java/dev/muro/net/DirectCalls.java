@@ -1,13 +1,14 @@
 package dev.muro.net;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
- * Calls that a session sends and receives on its own thread, without this node's loop. The peer
- * answers at once or declines. An empty response stands for a decline and for every failure, after
+ * Calls that a session sends and receives on its own thread, without this node's loop. The peer answers within a turn of its loop, or declines. An empty response stands for a decline and for every failure, after
  * which the caller uses an {@link Rpc}. Thread-safe.
  */
 public interface DirectCalls {
@@ -18,7 +19,7 @@ public interface DirectCalls {
   DirectCalls NONE =
       new DirectCalls() {
         @Override
-        public void serveCalls(UnaryOperator<Bytes> handler) {}
+        public void serveCalls(Function<Bytes, CompletableFuture<Bytes>> handler) {}
 
         @Override
         public void callPeer(NodeId peer, Bytes request, Consumer<Bytes> callback) {
@@ -26,8 +27,8 @@ public interface DirectCalls {
         }
       };
 
-  /** Sets the one handler, which runs on the node loop. */
-  void serveCalls(UnaryOperator<Bytes> handler);
+  /** Sets the one handler, which runs on any thread and must not wait. Its result must not fail. */
+  void serveCalls(Function<Bytes, CompletableFuture<Bytes>> handler);
 
   /** {@code callback} runs once, within half a second, on any thread, and must not block. */
   void callPeer(NodeId peer, Bytes request, Consumer<Bytes> callback);

@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -16,7 +17,7 @@ import java.util.function.UnaryOperator;
 final class SimulatedDirectCalls {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
-  private record Server(EventLoop loop, UnaryOperator<Bytes> handler) {}
+  private record Server(EventLoop loop, Function<Bytes, CompletableFuture<Bytes>> handler) {}
 
   private final Map<NodeId, Server> servers = new HashMap<>();
   private boolean isEnabled;
@@ -35,7 +36,7 @@ final class SimulatedDirectCalls {
     EventLoop loop = environment.loop();
     return new DirectCalls() {
       @Override
-      public void serveCalls(UnaryOperator<Bytes> handler) {
+      public void serveCalls(Function<Bytes, CompletableFuture<Bytes>> handler) {
         servers.put(environment.nodeId(), new Server(loop, handler));
       }
 
@@ -58,7 +59,7 @@ final class SimulatedDirectCalls {
             .loop()
             .execute(
                 () ->
-                    server.loop().runOnCaller(() -> reply.accept(server.handler().apply(request))));
+                    server.loop().runOnCaller(() -> server.handler().apply(request).thenAccept(reply)));
         loop.schedule(TIMEOUT.toNanos(), () -> reply.accept(Bytes.EMPTY));
       }
     };

@@ -37,6 +37,11 @@ public interface Store extends StoreReader, AutoCloseable {
     return this;
   }
 
+  /** Like {@link #getNonBlockingReader}, but it throws for every read of a file. */
+  default StoreReader getMemoryReader() {
+    return getNonBlockingReader();
+  }
+
   /** Returns whether reads have lately waited for the disk. Only then does that reader throw. */
   default boolean isWaitingForDisk() {
     return false;

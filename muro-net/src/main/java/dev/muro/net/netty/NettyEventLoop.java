@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import java.util.List;
 import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
 import dev.muro.common.TaskProgress;
@@ -57,6 +58,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final TaskProgress loopProgress = new TaskProgress();
   private final TaskProgress logProgress = new TaskProgress();
   private final IoEventLoop nettyLoop;
+
+  /** Answers the direct calls of other nodes' sessions. Its thread starts with the first one. */
+  private final IoEventLoop callLoop;
   private final Consumer<Throwable> fatalErrorHandler;
   private final ExecutorService logPool;
   private final ExecutorService readPool;
@@ -78,24 +82,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     ThreadFactory loopThreads =
         loopProgress.wrapFactory(
             ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop")));
-    ThreadFactory unguardedThreads =
-        body -> loopThreads.newThread(() -> HeapGuard.runUnguarded(body));
-    nettyLoop =
-        new SingleThreadIoEventLoop(
-            null,
-            unguardedThreads,
-            ioHandlers,
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS) {
-          // Netty's queue spins in poll() until a producer has finished offer(), which a producer
-          // that this loop has preempted cannot do.
-          @Override
-          protected Queue<Runnable> newTaskQueue(int maxPendingTasks) {
-            return new ConcurrentLinkedQueue<>();
-          }
-        };
-    logPool =
+    nettyLoop = createNettyLoop(loopThreads, ioHandlers);
+    callLoop = createNettyLoop(new DefaultThreadFactory(name + "-calls"), ioHandlers);
+
+  logPool =
         Executors.newSingleThreadExecutor(
             logProgress.wrapFactory(ThreadClass.FOREGROUND.createFactory(name + "-log-")));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);
@@ -103,6 +93,24 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     backgroundPool =
         Executors.newFixedThreadPool(
             BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND.createFactory(name + "-background-"));
+  }
+
+  private static IoEventLoop createNettyLoop(ThreadFactory threads, IoHandlerFactory ioHandlers) {
+    ThreadFactory unguardedThreads = body -> threads.newThread(() -> HeapGuard.runUnguarded(body));
+    return new SingleThreadIoEventLoop(
+        null,
+        unguardedThreads,
+        ioHandlers,
+        Integer.MAX_VALUE,
+        RejectedExecutionHandlers.reject(),
+        TASK_QUANTUM_MILLIS) {
+      // Netty's queue spins in poll() until a producer has finished offer(), which a producer
+      // that this loop has preempted cannot do.
+      @Override
+      protected Queue<Runnable> newTaskQueue(int maxPendingTasks) {
+        return new ConcurrentLinkedQueue<>();
+      }
+    };
   }
 
   static ExecutorService createPool(String namePrefix, int threadCount) {
@@ -193,6 +201,19 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
+  /** Runs {@code task} now if this is the loop's thread, and otherwise later. */
+  void runInLoop(Runnable task) {
+    if (isInLoop()) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+
+  IoEventLoop getCallLoop() {
+    return callLoop;
+  }
+
   IoEventLoop getNettyLoop() {
     return nettyLoop;
   }
@@ -212,9 +233,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void close() {
     stopped = true;
-    nettyLoop
-        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .awaitUninterruptibly();
+    for (IoEventLoop each : List.of(nettyLoop, callLoop)) {
+      each.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
     logPool.close();
     readPool.close();
     rebalancePool.close();

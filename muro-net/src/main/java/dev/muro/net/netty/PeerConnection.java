@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -24,8 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TLS connection: checks the peer's identity, then passes its frames on. Confined to the node
- * loop. Any error closes the connection, and the dialer opens another.
+ * One TLS connection: checks the peer's identity, then passes its frames on. Confined to the node loop, except that the call loop reads the frames of direct calls. Any error closes the connection, and the dialer opens another.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 final class PeerConnection extends ChannelInboundHandlerAdapter {
@@ -87,11 +87,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private long reportedVersion;
 
   private final boolean dialed;
-  private int silentTickCount;
-  private boolean failed;
+  private final AtomicInteger silentTickCount = new AtomicInteger();
+  private volatile boolean failed;
 
-  /** Whether the dialer is a {@link CallConnection}. There is no link then. */
-  private boolean servesCalls;
+  /** Set if the dialer is a {@link CallConnection}. There is no link then. */
+  private @Nullable CallResponder responder;
 
   PeerConnection(
       NettyTransport transport, Channel channel, SslHandler tls, @Nullable PeerLink dialedLink) {
@@ -126,7 +126,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     return peerHello != null
         && peerHello.source().equals(hello.source())
         && peerHello.processId() != hello.processId()
-        && silentTickCount < RECENT_INPUT_TICKS;
+        && silentTickCount.get() < RECENT_INPUT_TICKS;
   }
 
   void sendIfAttached(Frame frame) {
@@ -138,7 +138,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   void tick() {
     if (failed) {
       abort();
-    } else if (++silentTickCount >= CLOSE_AFTER_SILENT_TICKS
+    } else if (silentTickCount.incrementAndGet() >= CLOSE_AFTER_SILENT_TICKS
         && (link == null || !link.isAttached(this) || link.isSilentFor(CLOSE_AFTER_SILENT_TICKS))) {
       LOG.debug("Closing the silent connection {}", channel);
       abort();
@@ -175,15 +175,15 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (servesCalls) {
-      channel.flush();
-    }
+    if (responder != null) {
+ responder.flushResponses();
+ }
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws IOException {
     ByteBuf input = (ByteBuf) message;
-    silentTickCount = 0;
+    silentTickCount.setRelease(0);
     if (link != null) {
       link.recordInput();
     }
@@ -197,14 +197,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleFrame(Frame frame) throws IOException {
-    if (servesCalls && requireNonNull(peerHello).memberCount() != countMembers()) {
+    if (responder != null && requireNonNull(peerHello).memberCount() != countMembers()) {
       // These connections carry no member record, so the dialer must repeat its hello.
       abort();
-    } else if (servesCalls) {
+    } else if (responder != null) {
       // A dialer that does not read its responses gets empty ones.
-      transport.answerCall(
-          channel.isWritable() ? frame.payload() : Bytes.EMPTY,
-          response -> writeFrame(Frame.CALL, response));
+      responder.addResponse(transport.answerCall(channel.isWritable() ? frame.payload() : Bytes.EMPTY));
+      responder.writeResponses();
     } else if (link == null || peerHello == null) {
       acceptHello(frame);
     } else if (frame.type() != Frame.MEMBERSHIP && peerHello.memberCount() > countMembers()) {
@@ -287,14 +286,22 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     peerHello = hello;
-    servesCalls = frame.type() == Frame.CALL;
+    if (frame.type() == Frame.CALL) {
+      responder =
+          new CallResponder(
+              channel,
+              transport.getListener().getLoop().getCallLoop(),
+              response -> writeFrame(Frame.CALL, response));
+      responder.moveChannel();
+      return;
+    }
     if (acceptsLink) {
       link = helloLink;
       link.attachConnection(this);
     } else if (dialed) {
       transport.handleHandshake(requireNonNull(link));
     }
-    if (!servesCalls && hello.membershipDigest() != admission.getMembershipDigest()) {
+    if (hello.membershipDigest() != admission.getMembershipDigest()) {
       helloLink.sendFrame(
           new Frame(
               Frame.MEMBERSHIP, Codec.of(Membership.class).encode(transport.getMembership())));

@@ -166,7 +166,7 @@ public final class PeerListener implements AutoCloseable {
         .closeFuture()
         .addListener(
             _ -> {
-              unauthenticatedChannels.remove(channel);
+              loop.runInLoop(() -> unauthenticatedChannels.remove(channel));
               timeout.cancel();
             });
     SslHandler tls = serverTls.newHandler(channel.alloc(), handshakePool);

@@ -1,5 +1,7 @@
 package dev.muro.net.netty;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
@@ -18,7 +20,8 @@ final class SessionCalls implements DirectCalls {
   private final PeerListener listener;
   private final AddressBook addresses;
   private final Map<Route, CallConnection> connections = new ConcurrentHashMap<>();
-  private volatile UnaryOperator<Bytes> handler = _ -> Bytes.EMPTY;
+  private volatile Function<Bytes, CompletableFuture<Bytes>> handler =
+      _ -> CompletableFuture.completedFuture(Bytes.EMPTY);
 
   SessionCalls(PeerAdmission admission, PeerListener listener, AddressBook addresses) {
     this.addresses = addresses;
@@ -27,7 +30,7 @@ final class SessionCalls implements DirectCalls {
   }
 
   @Override
-  public void serveCalls(UnaryOperator<Bytes> newHandler) {
+  public void serveCalls(Function<Bytes, CompletableFuture<Bytes>> newHandler) {
     handler = newHandler;
   }
 
@@ -49,9 +52,12 @@ final class SessionCalls implements DirectCalls {
   }
 
   /** Returns the response to {@code request}. An empty request only keeps its connection open. */
-  Bytes answerCall(Bytes request) {
-    Bytes response = request.length() == 0 ? request : handler.apply(request);
-    return response.length() > MAX_MESSAGE_BYTES ? Bytes.EMPTY : response;
+  CompletableFuture<Bytes> answerCall(Bytes request) {
+    return request.length() == 0
+        ? CompletableFuture.completedFuture(request)
+        : handler
+            .apply(request)
+            .thenApply(response -> response.length() > MAX_MESSAGE_BYTES ? Bytes.EMPTY : response);
   }
 
   /** Dials new connections, ends silent ones and drops ended ones. Confined to the node loop. */

@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -296,7 +297,7 @@ class NettyTransportTest {
     listener
         .transport
         .getDirectCalls()
-        .serveCalls(request -> request.slice(0, 1).concat(request.slice(0, request.length() / 8)));
+        .serveCalls(request -> completedFuture(request.slice(0, 1).concat(request.slice(0, request.length() / 8))));
     TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
     try (TestPoller poller = new TestPoller()) {
       BooleanSupplier isAnswered =
@@ -313,9 +314,9 @@ class NettyTransportTest {
           });
       tickPause.join();
 
-      // The requests fill the socket while the peer's loop is blocked.
+      // The requests fill the socket while the peer's call loop is blocked.
       CompletableFuture<Void> release = new CompletableFuture<>();
-      listener.loop.execute(release::join);
+      listener.loop.getCallLoop().execute(release::join);
       List<CompletableFuture<Bytes>> responses = new ArrayList<>();
       for (int index = 0; index < 100; index++) {
         responses.add(
@@ -331,7 +332,7 @@ class NettyTransportTest {
       waitUntil(isAnswered);
 
       CompletableFuture<Void> resumption = new CompletableFuture<>();
-      listener.loop.execute(resumption::join);
+      listener.loop.getCallLoop().execute(resumption::join);
       waitUntil(() -> !isAnswered.getAsBoolean());
       resumption.complete(null);
       waitUntil(isAnswered);
@@ -341,7 +342,7 @@ class NettyTransportTest {
   @Test
   void lateResponseOfADeclinedCallDoesNotAnswerTheNext() throws Exception {
     TestNode listener = startListener(0, getFiles(LISTENER));
-    listener.transport.getDirectCalls().serveCalls(request -> request);
+    listener.transport.getDirectCalls().serveCalls(CompletableFuture::completedFuture);
     TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
     try (TestPoller poller = new TestPoller()) {
       BooleanSupplier isAnswered =
@@ -352,10 +353,44 @@ class NettyTransportTest {
           };
       waitUntil(isAnswered);
       CompletableFuture<Void> resumption = new CompletableFuture<>();
-      listener.loop.execute(resumption::join);
+      listener.loop.getCallLoop().execute(resumption::join);
       waitUntil(() -> callListener(dialer, poller, Bytes.of(2)).join().length() == 0);
       resumption.complete(null);
       waitUntil(isAnswered);
+    }
+  }
+
+  @Test
+  void callsNeedNoNodeLoopAndWaitForEarlierResponses() throws Exception {
+    TestNode listener = startListener(0, getFiles(LISTENER));
+    CompletableFuture<Bytes> deferred = new CompletableFuture<>();
+    CompletableFuture<Void> lastArrival = new CompletableFuture<>();
+    listener
+        .transport
+        .getDirectCalls()
+        .serveCalls(
+            request -> {
+              if (request.get(0) == 3) {
+                lastArrival.complete(null);
+              }
+              return request.get(0) == 2 ? deferred : completedFuture(request);
+            });
+    TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
+    CompletableFuture<Void> resumption = new CompletableFuture<>();
+    try (TestPoller poller = new TestPoller()) {
+      waitUntil(() -> callListener(dialer, poller, Bytes.of(1)).join().length() > 0);
+      // The dialer's ticks would decline the calls on a slow machine.
+      dialer.loop.execute(resumption::join);
+      listener.loop.execute(resumption::join);
+      CompletableFuture<Bytes> first = callListener(dialer, poller, Bytes.of(2));
+      CompletableFuture<Bytes> second = callListener(dialer, poller, Bytes.of(3));
+      lastArrival.join();
+      assertThat(second).isNotDone();
+      deferred.complete(Bytes.of(9));
+
+      assertThat(List.of(first.join(), second.join())).containsExactly(Bytes.of(9), Bytes.of(3));
+    } finally {
+      resumption.complete(null);
     }
   }
 

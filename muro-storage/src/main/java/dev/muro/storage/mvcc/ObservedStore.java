@@ -176,6 +176,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public StoreReader getMemoryReader() {
+    return store.getMemoryReader();
+  }
+
+  @Override
   public StoreView openView() {
     return store.openView();
   }

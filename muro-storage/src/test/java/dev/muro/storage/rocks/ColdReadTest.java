@@ -1,5 +1,7 @@
 package dev.muro.storage.rocks;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -62,15 +64,18 @@ final class ColdReadTest {
     }
   }
 
-  @Test
-  void coldStoreReadsNoFileButServesWhatAViewHasRead(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void coldStoreOrMemoryReaderReadsNoFileButServesWhatAViewHasRead(boolean isCold, @TempDir Path directory) {
     try (RocksStore store = RocksStore.open(directory)) {
       WriteBatch batch = store.createBatch();
       Mvcc.insert(batch, KEY, 1, KEY);
       store.write(batch);
       store.flush();
-      store.getDiskWaitMeter().markCold(System.nanoTime() + TimeUnit.HOURS.toNanos(1));
-      StoreReader reader = store.getNonBlockingReader();
+      if (isCold) {
+        store.getDiskWaitMeter().markCold(System.nanoTime() + TimeUnit.HOURS.toNanos(1));
+      }
+      StoreReader reader = isCold ? store.getNonBlockingReader() : store.getMemoryReader();
 
       assertThatThrownBy(() -> Mvcc.get(reader, KEY, 1)).isInstanceOf(ColdReadException.class);
       assertThatThrownBy(() -> countRows(reader)).isInstanceOf(ColdReadException.class);

@@ -86,7 +86,7 @@ public final class Mirror implements CacheTarget {
     this.store = store;
     this.permits = permits;
     cache = store.createRemoteCache();
-    permit = new DirectReadPermit(permits, cache, pendingKeys, this);
+    permit = new DirectReadPermit(permits, pendingKeys, this);
     permits.getCacheLoads().addTarget(this);
   }
 
@@ -207,7 +207,7 @@ public final class Mirror implements CacheTarget {
       permits.getCacheLoads().removeTarget(this);
       cache = store.createRemoteCache();
       permits.getCacheLoads().addTarget(this);
-      permit = new DirectReadPermit(permits, cache, pendingKeys, this);
+      permit = new DirectReadPermit(permits, pendingKeys, this);
     }
     for (MirrorBatch.PendingWrite write : batch.addedWrites()) {
       pendingWritesById.put(write.id(), write);

@@ -83,7 +83,7 @@ final class MirrorFeed {
       MirrorSource source,
       Consumer<MirrorFeed> dueListener) {
     this.node = node;
-    this.missReader = new MissReader(store.getNonBlockingReader());
+    this.missReader = new MissReader(store.getMemoryReader());
     this.loads = loads;
     this.dueListener = dueListener;
     PendingWrites pending = source.getPendingWrites();

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import java.util.stream.Stream;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
@@ -171,9 +172,14 @@ public final class DirectRead {
     }
   }
 
-  /** Returns whether {@link #readStore} must be repeated with a reader that may block. */
+  /** Returns whether {@link #readStore} has missed a cache. */
   boolean needsDisk() {
     return needsDisk;
+  }
+
+  /** Returns whether {@link #readStore} can be repeated with this node's store, which may block. */
+  boolean needsLocalDisk() {
+    return needsDisk && Stream.of(admitted).allMatch(span -> span.permit().getMirror() == null);
   }
 
   /** Returns the reads of the rows that the index entries in {@code results} name. */

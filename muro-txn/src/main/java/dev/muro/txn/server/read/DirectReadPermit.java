@@ -33,9 +33,12 @@ public final class DirectReadPermit {
       BooleanSupplier lease) {}
 
   private final DirectReads permits;
-  private final StoreReader store;
+  
   private final PendingKeys pendingKeys;
   private final @Nullable Mirror mirror;
+
+/** The cache that the mirror had when it created this permit. */
+private final @Nullable StoreReader mirroredRows;
 
   /** The descriptor whose spans lead to this permit; null while it is revoked. */
   private @Nullable GroupDescriptor registered;
@@ -45,14 +48,12 @@ public final class DirectReadPermit {
 
   /** Creates a permit to read this node's store. */
   public DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
-    this(group.directReads(), group.replica().getStore().getNonBlockingReader(), pendingKeys, null);
+    this(group.directReads(), pendingKeys, null);
   }
 
   public DirectReadPermit(
-      DirectReads permits, StoreReader store, PendingKeys pendingKeys, @Nullable Mirror mirror) {
-
-    this.permits = permits;
-    this.store = store;
+      DirectReads permits, PendingKeys pendingKeys, @Nullable Mirror mirror) { this.permits = permits;
+ mirroredRows = mirror == null ? null : mirror.getCache();
 
     this.pendingKeys = pendingKeys;
     this.mirror = mirror;
@@ -68,8 +69,7 @@ public final class DirectReadPermit {
   }
 
   /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
-  StoreReader getStore() {
-    return store;
+  StoreReader getStore() { return mirroredRows == null ? permits.getLocalReader() : mirroredRows;
   }
 
   /** Returns null if the keys are in this node's store. */

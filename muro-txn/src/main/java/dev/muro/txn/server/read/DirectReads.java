@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.storage.StoreReader;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
@@ -88,28 +89,35 @@ public final class DirectReads {
         () -> {
           read.readStore(null);
           read.reportToMirrors();
-          loop.runOnCaller(() -> callback.accept(read.validateResults()));
+          if (read.needsLocalDisk()) {
+            readOnPool(read, callback);
+          } else {
+            loop.runOnCaller(() -> callback.accept(read.validateResults()));
+          }
         });
     return true;
   }
 
   /**
-   * Answers a fresh read from a gateway, on the node loop, with the rows that its index scans name.
-   * Returns null if it needs the general path.
+   * Answers a fresh read from a gateway, with the rows that its index scans name. It waits for the
+   * disk on a pool, which also fills the row cache. The callback gets null if the read needs the
+   * general path. Confined to the node loop.
    */
-  Response.@Nullable SnapshotRows readOnLoop(
-      List<ReadRequest> reads, long schemaVersion, long timestamp) {
-    return attemptRead(reads, schemaVersion, timestamp).validateResults();
-  }
-
-  /** Like {@link #readOnLoop}, but waits for the disk on a pool, which also fills the row cache. */
   public void serveRequest(
       Request.SnapshotRead request, Consumer<Response.@Nullable SnapshotRows> callback) {
-    DirectRead read = attemptRead(request.reads(), request.schemaVersion(), request.timestamp());
-    if (!read.needsDisk()) {
-      callback.accept(read.validateResults());
-      return;
+    if (!hasReached(request.timestamp())) {
+      observeTimestamp(request.timestamp());
     }
+    DirectRead read = attemptRead(request.reads(), request.schemaVersion(), request.timestamp());
+    if (read.needsLocalDisk()) {
+      readOnPool(read, callback);
+    } else {
+      callback.accept(read.validateResults());
+    }
+  }
+
+  /** The callback runs on the node loop. */
+  private void readOnPool(DirectRead read, Consumer<Response.@Nullable SnapshotRows> callback) {
     loop.onComplete(
         loop.offload(
             WorkClass.READ,
@@ -121,16 +129,19 @@ public final class DirectReads {
         (_, failure) -> callback.accept(failure == null ? read.validateResults() : null));
   }
 
-  private DirectRead attemptRead(List<ReadRequest> reads, long schemaVersion, long timestamp) {
-    if (!hasReached(timestamp)) {
-      observeTimestamp(timestamp);
-    }
+  /** Reads this node's store without waiting, with the rows that the index scans name. Thread-safe. */
+  DirectRead attemptRead(List<ReadRequest> reads, long schemaVersion, long timestamp) {
     DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
     if (read.admitReads(/* usesMirrors= */ false)) {
       read.readStore(null);
       read.prefetchRows(null);
     }
     return read;
+  }
+
+  /** Returns the reader of this node's store for the calling thread. The node loop reads no file. */
+  StoreReader getLocalReader() {
+    return loop.isInLoop() ? blockingStore.getMemoryReader() : blockingStore.getNonBlockingReader();
   }
 
   /** Thread-safe. */

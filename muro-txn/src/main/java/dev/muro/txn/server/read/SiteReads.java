@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import java.util.concurrent.CompletableFuture;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeId;
@@ -106,17 +107,31 @@ public final class SiteReads implements DirectReader {
     return rows;
   }
 
-  private Bytes answerCall(Bytes message) {
+  /** Runs beside the node loop, which only has to raise the clock for a timestamp above it. */
+  private CompletableFuture<Bytes> answerCall(Bytes message) {
     AdmissionQueue admission = node.getControls().readAdmission();
     Admission.Permit permit = admission.tryAdmit(AdmissionClass.NEIGHBOR_TRANSACTION);
     if (permit == null) {
       // The caller repeats the read as a request, which waits in the queue.
-      return Bytes.EMPTY;
-    }
-    admission.releasePermit(permit);
+      return CompletableFuture.completedFuture(Bytes.EMPTY); } admission.releasePermit(permit);
     SiteRead request = REQUEST_CODEC.decode(message);
+    if (localReads.hasReached(request.timestamp())) {
+      return CompletableFuture.completedFuture(answerRead(request));
+    }
+    CompletableFuture<Bytes> response = new CompletableFuture<>();
+    node.execute(
+        () -> {
+          localReads.observeTimestamp(request.timestamp());
+          response.complete(answerRead(request));
+        });
+    return response;
+  }
+
+  private Bytes answerRead(SiteRead request) {
     Response.SnapshotRows rows =
-        localReads.readOnLoop(request.reads(), request.schemaVersion(), request.timestamp());
+        localReads
+            .attemptRead(request.reads(), request.schemaVersion(), request.timestamp())
+            .validateResults();
     return rows == null ? Bytes.EMPTY : RESPONSE_CODEC.encode(rows);
   }
 

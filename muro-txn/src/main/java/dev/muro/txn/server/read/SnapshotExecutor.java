@@ -74,7 +74,7 @@ final class SnapshotExecutor {
     boolean isLargeScan = !reads.isEmpty() && isBulkScan(reads.getFirst());
     if (!isLargeScan && reads.size() <= MAX_INLINE_READ_COUNT) {
       VersionReader reader =
-          new VersionReader(store.getNonBlockingReader(), timestamp, MAX_INLINE_SCAN_BYTES);
+          new VersionReader(store.getMemoryReader(), timestamp, MAX_INLINE_SCAN_BYTES);
       List<ReadResult> results = reader.tryReadAll(reads);
       if (results != null) {
         finish.accept(reader, results);
