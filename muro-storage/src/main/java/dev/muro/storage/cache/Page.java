@@ -140,12 +140,38 @@ final class Page {
   }
 
   /**
-   * Puts the content that the page has after a write into {@code target}, a little-endian buffer. A
-   * null {@code value} deletes {@code key}. For the writer only.
+   * Replaces the value at {@code index} in place, unless the page would outgrow its capacity or use
+   * less than half of it. For the writer only.
    */
-  void encodeWithWrite(Bytes key, @Nullable Bytes value, ByteBuffer target) {
+  boolean tryReplaceValue(int index, Bytes value) {
     int count = getEntryCount();
-    int found = findIndex(key);
+    int valueStart = getOffset(count + index);
+    int valueEnd = getOffset(count + index + 1);
+    int sizeBytes = getOffset(2 * count);
+    int growth = value.length() - (valueEnd - valueStart);
+    if (value.length() > PageImage.MAX_VALUE_BYTES
+        || sizeBytes + growth > capacityBytes
+        || (growth < 0 && 2 * (sizeBytes + growth) < capacityBytes)) {
+      return false;
+    }
+    advanceVersion();
+    if (growth != 0) {
+      MemorySegment.copy(
+          memory, address + valueEnd, memory, address + valueEnd + growth, sizeBytes - valueEnd);
+      for (int cell = count + index + 1; cell <= 2 * count; cell++) {
+        memory.set(OFFSET, address + (long) cell * Character.BYTES, (char) (getOffset(cell) + growth));
+      }
+    }
+    MemorySegment.copy(value.unwrap(), 0, memory, JAVA_BYTE, address + valueStart, value.length());
+    advanceVersion();
+    return true;
+  }
+
+  /**
+   * Puts the content that the page has after a write into {@code target}, a little-endian buffer. A
+   * null {@code value} deletes {@code key}, whose {@link #findIndex} is {@code found}. For the writer only.
+   */
+  void encodeWithWrite(int found, Bytes key, @Nullable Bytes value, ByteBuffer target) { int count = getEntryCount();
     int index = found < 0 ? ~found : found;
     int nextIndex = found < 0 ? index : index + 1;
     int newCount = count - (nextIndex - index) + (value == null ? 0 : 1);

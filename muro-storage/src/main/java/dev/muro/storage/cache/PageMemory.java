@@ -122,11 +122,16 @@ final class PageMemory implements AutoCloseable {
     return page;
   }
 
-  /** Writes or, for null, deletes {@code key}. If the memory is full, it frees the page instead. */
-  boolean tryWrite(Page page, Bytes key, @Nullable Bytes value) {
-    page.encodeWithWrite(key, value, scratch);
+  /** Applies {@code write} to {@code key}. If the memory is full, it frees the page instead. */
+  boolean tryWrite(Page page, Bytes key, PageWrite write) {
+    int index = page.findIndex(key);
+    Bytes value = write.computeValue(page, index);
+    if (index >= 0 && value != null && page.tryReplaceValue(index, value)) {
+      return true;
+    }
+    page.encodeWithWrite(index, key, value, scratch);
     int length = scratch.position();
-    int capacityBytes = length + length / 8 + INITIAL_SLACK_BYTES;
+    int capacityBytes = length + length / 16 + INITIAL_SLACK_BYTES;
     page.advanceVersion();
     if (length > page.capacityBytes || 2 * capacityBytes < page.capacityBytes) {
       releaseMemory(page);

@@ -171,7 +171,16 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (isRemote) {
       sampler.recordRead(key, /* isScan= */ false);
     }
-    Bytes value = readValue(key, source);
+    Bytes value;
+    try {
+      value = readValue(key, source);
+    } catch (ColdReadException miss) {
+      // The caller may repeat the read in a view, which samples nothing.
+      if (!isRemote) {
+        sampler.recordRead(key, /* isScan= */ false);
+      }
+      throw miss;
+    }
     // A store's filters answer most reads of absent keys.
     if (value != null && !isRemote) {
       sampler.recordRead(key, /* isScan= */ false);
@@ -181,9 +190,10 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   private @Nullable Bytes readValue(Bytes key, StoreReader source) {
     Bytes value = spans.readValue(key, ResidentSpans.ABSENT);
-    return value == null && spans.findPage(key) == null
-        ? readResult(key, source)
-        : ResidentSpans.resolveValue(key, value, source);
+    if (value != null || spans.findPage(key) != null) {
+      return ResidentSpans.resolveValue(key, value, source);
+    }
+    return tails.excludesKey(key) ? null : readResult(key, source);
   }
 
   private @Nullable Bytes readResult(Bytes key, StoreReader source) {
@@ -456,7 +466,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private void applyWrite(Bytes key, @Nullable Bytes value, boolean mayAdd) {
-    if (spans.applyToSpan(key, key.length() + (value == null ? 0 : value.length()), _ -> value)
+    if (spans.applyToSpan(key, key.length() + (value == null ? 0 : value.length()), (_, _) -> value)
         || !isCacheable(key)) {
       return;
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * can leave it with fewer rows than the shape asks for.
  *
  * <pre>
- * state (1), row count (1), timestamp (8), rows
+ * state (1), row count (1), timestamp (8), 1 + length of the child keys' end or 0 (varint), that end, rows
  * row: child key length * source count + source index (varint), child key, value length (varint), value
  * </pre>
  */
@@ -40,27 +40,42 @@ public record Tail(Bytes encoded) {
   static final Tail TOO_LARGE = createWithoutRows(OVERSIZED);
 
   private static Tail createWithoutRows(int state) {
-    return new Tail(new BytesWriter().writeByte(state).writeByte(0).writeLong(0).toBytes());
+    return new Tail(writeHeader(state, 0, 0, state == COMPLETE ? Bytes.EMPTY : null, 0).toBytes());
+  }
+
+  private static BytesWriter writeHeader(
+      int state, int rowCount, long timestamp, @Nullable Bytes childKeyEnd, int rowBytes) {
+    return new BytesWriter(2 * HEADER_BYTES + rowBytes + 32)
+        .writeByte(state)
+        .writeByte(rowCount)
+        .writeLong(timestamp)
+        .writeVarInt(childKeyEnd == null ? 0 : 1 + childKeyEnd.length())
+        .writeRaw(childKeyEnd == null ? Bytes.EMPTY : childKeyEnd);
+  }
+
+  private static void writeRow(BytesWriter writer, TailShape shape, TailRow row) {
+    writer
+        .writeVarInt(row.childKey.length() * shape.sources().size() + row.sourceIndex)
+        .writeRaw(row.childKey)
+        .writeBytes(row.value);
   }
 
   /**
-   * Returns the tail of the first {@code rows}, which are all of the parent's if {@code
-   * isComplete}.
+   * Returns the tail of the first {@code rows}, which are all of the parent's if {@code isComplete}.
+   *
+   * @param childKeyEnd exceeds each child key that the parent has stored, even for a deleted row;
+   *     null if unknown
    */
-  static Tail encode(TailShape shape, List<TailRow> rows, boolean isComplete, long timestamp) {
+  static Tail encode(
+      TailShape shape, List<TailRow> rows, boolean isComplete, long timestamp, @Nullable Bytes childKeyEnd) {
     int count = Math.min(rows.size(), shape.rowCount());
-    BytesWriter writer =
-        new BytesWriter(HEADER_BYTES + 64 * count)
-            .writeByte(isComplete && count == rows.size() ? COMPLETE : PARTIAL)
-            .writeByte(count)
-            .writeLong(timestamp);
-    for (int index = 0; index < count && writer.size() <= MAX_BYTES; index++) {
-      TailRow row = rows.get(index);
-      writer
-          .writeVarInt(row.childKey.length() * shape.sources().size() + row.sourceIndex)
-          .writeRaw(row.childKey)
-          .writeBytes(row.value);
-    }
+    int state = isComplete && count == rows.size() ? COMPLETE : PARTIAL;
+    BytesWriter writer = writeHeader(state, count, timestamp, childKeyEnd, 64 * count);
+
+  for (int index = 0; index < count && writer.size() <= MAX_BYTES; index++) {
+      writeRow(writer, shape, rows.get(index));
+
+  }
     return writer.size() > MAX_BYTES ? TOO_LARGE : new Tail(writer.toBytes());
   }
 
@@ -98,8 +113,26 @@ public record Tail(Bytes encoded) {
     }
   }
 
+  /** Returns true only if the parent has no stored entry with {@code childKey}. */
+  boolean excludesChildKey(Bytes childKey) {
+    Bytes end = getChildKeyEnd();
+    return end != null && childKey.compareTo(end) >= 0;
+  }
+
+  private @Nullable Bytes getChildKeyEnd() {
+    BytesReader reader = new BytesReader(encoded);
+    reader.skip(HEADER_BYTES);
+    int length = reader.readVarInt();
+    return length == 0 ? null : reader.readRaw(length - 1);
+  }
+
   boolean containsRow(TailShape shape, int sourceIndex, Bytes childKey) {
-    return decodeRows(shape).stream().anyMatch(row -> row.hasKey(sourceIndex, childKey));
+    for (BytesReader reader = openRows(); reader.hasRemaining(); ) {
+      if (readRow(reader, shape).hasKey(sourceIndex, childKey)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -117,43 +150,61 @@ public record Tail(Bytes encoded) {
       return UNKNOWN;
     }
     boolean isComplete = encoded.get(0) == COMPLETE;
-    List<TailRow> rows = decodeRows(shape);
-    int position = 0;
-    while (written != null
-        && position < rows.size()
-        && rows.get(position).compareInTail(written, shape) < 0) {
-      position++;
-    }
-    // Unknown rows may lie between the last known row and a later one.
-    boolean isKnownPosition = isComplete || position < rows.size();
-    for (int index = 0; index < rows.size(); index++) {
-      if (rows.get(index).hasKey(sourceIndex, childKey)) {
-        rows.remove(index);
-        position -= index < position ? 1 : 0;
-        break;
+    boolean isNew = excludesChildKey(childKey);
+    BytesWriter writer =
+        writeHeader(
+            PARTIAL,
+            0,
+            Math.max(timestamp, getTimestamp()),
+            isNew ? childKey.successor() : getChildKeyEnd(),
+            encoded.length() + (written == null ? 0 : childKey.length() + written.value.length()));
+    int count = 0;
+    TailRow unplaced = written;
+    BytesReader reader = openRows();
+    while (reader.hasRemaining() && count < shape.rowCount()) {
+      int start = reader.position();
+      // After a new row, the others are copied without being decoded.
+      TailRow row = null;
+      if (isNew && unplaced == null) {
+        reader.skip(reader.readVarInt() / shape.sources().size());
+        reader.skip(reader.readVarInt());
+      } else {
+        row = readRow(reader, shape);
+      }
+      if (row != null && unplaced != null && row.compareInTail(unplaced, shape) >= 0) {
+        writeRow(writer, shape, unplaced);
+        unplaced = null;
+        count++;
+      }
+      if (row == null || !row.hasKey(sourceIndex, childKey)) {
+        isComplete &= count < shape.rowCount();
+        if (count < shape.rowCount()) {
+          writer.writeRaw(reader.unwrap(), start, reader.position() - start);
+          count++;
+        }
       }
     }
-    if (written != null && isKnownPosition) {
-      rows.add(position, written);
+    isComplete &= !reader.hasRemaining() && (unplaced == null || count < shape.rowCount());
+    // Otherwise unknown rows may lie between the last known row and the written one.
+    if (unplaced != null && isComplete) {
+      writeRow(writer, shape, unplaced);
+      count++;
     }
-    return encode(shape, rows, isComplete, Math.max(timestamp, getTimestamp()));
+    writer.getBuffer()[0] = (byte) (isComplete ? COMPLETE : PARTIAL);
+    writer.getBuffer()[1] = (byte) count;
+    return writer.size() > MAX_BYTES ? TOO_LARGE : new Tail(writer.toBytes());
   }
 
-  private List<TailRow> decodeRows(TailShape shape) {
-    List<TailRow> rows = new ArrayList<>(encoded.get(1) + 1);
+  private static TailRow readRow(BytesReader reader, TailShape shape) {
+    int header = reader.readVarInt();
     int sourceCount = shape.sources().size();
-    for (BytesReader reader = openRows(); reader.hasRemaining(); ) {
-      int header = reader.readVarInt();
-      rows.add(
-          new TailRow(
-              header % sourceCount, reader.readRaw(header / sourceCount), reader.readBytes()));
-    }
-    return rows;
+    return new TailRow(header % sourceCount, reader.readRaw(header / sourceCount), reader.readBytes());
   }
 
   private BytesReader openRows() {
     BytesReader reader = new BytesReader(encoded);
     reader.skip(HEADER_BYTES);
+    reader.skip(Math.max(0, reader.readVarInt() - 1));
     return reader;
   }
 }

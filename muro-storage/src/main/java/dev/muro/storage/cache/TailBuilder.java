@@ -39,15 +39,16 @@ final class TailBuilder {
     for (int index = 0; index < shape.sources().size() && builder.needsRows(); index++) {
       builder.seekSource(store, index);
     }
-    return builder.build();
+    return builder.build(null);
   }
 
   boolean needsRows() {
     return failure == null && rows.size() < shape.rowCount();
   }
 
-  Tail build() {
-    return failure == null ? Tail.encode(shape, rows, needsRows(), timestamp) : failure;
+  /** See {@link Tail#encode} for {@code childKeyEnd}. */
+  Tail build(@Nullable Bytes childKeyEnd) {
+    return failure == null ? Tail.encode(shape, rows, needsRows(), timestamp, childKeyEnd) : failure;
   }
 
   /** Adds the rows of the next source, and reads as few others as possible. */

@@ -42,6 +42,15 @@ final class TailCache {
     return tail != null && isFinal(tail, rowCount) ? tail : null;
   }
 
+  /** Returns true only if no source has a stored entry for the row {@code key}. */
+  boolean excludesKey(Bytes key) {
+    Bytes parentKey = spans.isEmpty() ? null : shape.findParentKey(key);
+    Bytes encoded = parentKey == null ? null : spans.readValue(parentKey, Tail.EMPTY.encoded());
+    return parentKey != null
+        && encoded != null
+        && new Tail(encoded).excludesChildKey(key.slice(parentKey.length(), key.length()));
+  }
+
   private static boolean isFinal(Tail tail, int rowCount) {
     return tail.hasRows(rowCount) || tail.isOversized();
   }
@@ -84,7 +93,7 @@ final class TailCache {
     if (spans.findPage(parentKey) == null) {
       results.put(createResultKey(parentKey), tail.encoded().unwrap());
     } else {
-      spans.applyToSpan(parentKey, 0, _ -> tail.encoded());
+      spans.applyToSpan(parentKey, 0, (_, _) -> tail.encoded());
     }
   }
 
@@ -139,12 +148,7 @@ final class TailCache {
         spans.applyToSpan(
             parentKey,
             retainedBytes,
-            page -> {
-              int index = page.findIndex(parentKey);
-              return change
-                  .apply(index < 0 ? Tail.EMPTY : new Tail(page.copyValue(index)))
-                  .encoded();
-            });
+            (page, index) -> change.apply(index < 0 ? Tail.EMPTY : new Tail(page.copyValue(index))).encoded());
     if (isResident) {
       return;
     }

@@ -72,6 +72,16 @@ final class TailCaches {
     return null;
   }
 
+  /** Returns true only if {@code key} is absent, since it follows all keys of a resident parent. */
+  boolean excludesKey(Bytes key) {
+    for (Dependency dependency : listDependencies(TailShape.getKeySpaceId(key))) {
+      if (!dependency.isIndex() && dependency.cache().excludesKey(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private List<Dependency> listDependencies(int keySpaceId) {
     return dependenciesByKeySpace.getOrDefault(keySpaceId, List.of());
   }

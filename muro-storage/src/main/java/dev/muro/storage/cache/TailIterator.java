@@ -51,13 +51,21 @@ final class TailIterator implements StoreIterator {
       }
     }
 
-    /** Gives {@code builder} the rows that it needs, and advances to the next parent. */
-    void readParent(Bytes parent, TailBuilder builder) {
+    /**
+     * Gives {@code builder} the rows that it needs, and advances to the next parent. Returns the
+     * parent's last child key.
+     */
+    Bytes readParent(Bytes parent, TailBuilder builder) {
       Bytes prefix = TailShape.translateKey(parent, TailShape.getKeySpaceId(range.start()));
       boolean needsRows = builder.needsRows();
       int byteCount = 0;
+ Bytes lastKey = prefix;
       for (; rowKey != null && rowKey.startsWith(prefix); advance()) {
+        lastKey = rowKey;
         if (byteCount > TailBuilder.MAX_SCAN_BYTES / 2) {
+          try (StoreIterator last = store.openIterator(Span.ofPrefix(prefix), Direction.REVERSE)) {
+            lastKey = last.next() ? last.getKey() : lastKey;
+          }
           if (needsRows) {
             builder.seekSource(store, sourceIndex);
           }
@@ -74,7 +82,8 @@ final class TailIterator implements StoreIterator {
         }
       }
       builder.finishSource();
-      findParent();
+ findParent();
+ return lastKey.slice(prefix.length(), lastKey.length());
     }
   }
 
@@ -108,12 +117,13 @@ final class TailIterator implements StoreIterator {
 
   private Tail readTail(Bytes parentKey) {
     TailBuilder builder = new TailBuilder(shape, parentKey);
+    Bytes lastChildKey = Bytes.EMPTY;
     for (SourceCursor cursor : cursors) {
       if (parentKey.equals(cursor.parentKey)) {
-        cursor.readParent(parentKey, builder);
+        lastChildKey = Bytes.max(lastChildKey, cursor.readParent(parentKey, builder));
       }
     }
-    return builder.build();
+    return builder.build(lastChildKey.successor());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.muro.storage.cache;
 
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -101,6 +103,10 @@ final class TailTest {
       writeRandomRow(random);
       sendVersions(remote);
       long parent = random.nextLong(PARENT_COUNT);
+      Bytes key = new Row(parent, random.nextLong(40), random.nextLong(20), "").encodeKey();
+      try (StoreView view = store.openView()) {
+        assertThat(Mvcc.get(store, key, timestamp)).isEqualTo(Mvcc.get(view, key, timestamp));
+      }
       checkTail(store.readTail(shape, createKey(HIGH_INDEX, parent)), shape, parent);
       try {
         checkTail(remote.readTail(shape, createKey(HIGH_INDEX, parent)), shape, parent);
@@ -151,12 +157,11 @@ final class TailTest {
     loadTails(HIGHEST);
     writeRow(new Row(2, -1, 9000, "x".repeat(10_000)));
 
+    StoreReader cached = store.getRowCache().createReader(RowCache.COLD_STORE);
+    assertThat(Mvcc.get(cached, createKey(LOW_SLICE, 2L, 2500L), timestamp).value()).isNull();
+    assertThat(Mvcc.get(store, createKey(HIGH_SLICE, 2L, 2499L), timestamp).value()).isNotNull();
     for (long parent = 0; parent < 4; parent++) {
-      Tail tail =
-          store
-              .getRowCache()
-              .createReader(RowCache.COLD_STORE)
-              .readTail(HIGHEST, createKey(HIGH_INDEX, parent));
+      Tail tail = cached.readTail(HIGHEST, createKey(HIGH_INDEX, parent));
       assertThat(tail.isOversized()).isFalse();
       checkTail(tail, HIGHEST, parent);
     }

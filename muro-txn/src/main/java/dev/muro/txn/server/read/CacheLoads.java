@@ -71,7 +71,10 @@ public final class CacheLoads {
 
   private static final double RECENT_DECAY_PER_TICK = computeDecayPerTick(RECENT_HALF_LIFE_SECONDS);
 
-  /** These recent reads, about 350 a second, are no surge. Their misses cost little. */
+  /** At a steady rate, a weight is this multiple of the recent one. */
+ private static final double RECENT_WEIGHT_FACTOR = HALF_LIFE_SECONDS / RECENT_HALF_LIFE_SECONDS;
+
+ /** These recent reads, about 350 a second, are no surge. Their misses cost little. */
   private static final double MIN_SURGE_READ_COUNT = 1000;
 
   /** A span without resident keys is forgotten below this weight. */
@@ -235,6 +238,7 @@ public final class CacheLoads {
             : getCandidates(localTarget).findOrAddCandidate(request.key(), request.tailShape());
     if (candidate != null) {
       candidate.standbyWeight = request.weight();
+ candidate.recentStandbyWeight = request.weight() / RECENT_WEIGHT_FACTOR;
       continueLoad(candidate.target);
     }
   }
@@ -263,10 +267,11 @@ public final class CacheLoads {
   private void ageCandidate(ResidencyCandidate candidate) {
     double surgeWeight =
         (candidate.recentWeight - MIN_SURGE_READ_COUNT / readsPerSample)
-            * (HALF_LIFE_SECONDS / RECENT_HALF_LIFE_SECONDS);
+            * RECENT_WEIGHT_FACTOR;
     candidate.sampleWeight = Math.max(candidate.sampleWeight * DECAY_PER_TICK, surgeWeight);
     candidate.recentWeight *= RECENT_DECAY_PER_TICK;
     candidate.standbyWeight *= DECAY_PER_TICK;
+ candidate.recentStandbyWeight *= RECENT_DECAY_PER_TICK;
     long sizeBytes = candidate.span.getSizeBytes();
     boolean isUnused = sizeBytes == 0 && candidate.getWeight() < MIN_RETAINED_WEIGHT;
     if (isUnused) {
@@ -299,7 +304,7 @@ public final class CacheLoads {
         candidate.unreportedSampleCount = 0;
         notifyStandby(
             route,
-            new CacheLoadRequest(key, candidate.sampleWeight * computeStandbyFactor(), tailShape));
+            new CacheLoadRequest(key, limitToRecentReads(candidate, candidate.sampleWeight) * computeStandbyFactor(), tailShape));
       }
     }
   }
@@ -361,9 +366,19 @@ public final class CacheLoads {
 
   /** A node with a backlog loads nothing ahead of a peak or a failover. */
   private boolean hasEnoughReads(ResidencyCandidate candidate) {
-    return node.getControls().background().isConstrained()
-        ? candidate.getSampleWeightPerByte() * readsPerSample * MAX_CONSTRAINED_BYTES_PER_READ >= 1
-        : candidate.getWeightPerByte() * readsPerSample * MAX_BYTES_PER_READ >= 1;
+    boolean isConstrained = node.getControls().background().isConstrained();
+    double weight = isConstrained ? candidate.sampleWeight : candidate.getWeight();
+    return candidate.scalePerByte(limitToRecentReads(candidate, weight))
+            * readsPerSample
+            * (isConstrained ? MAX_CONSTRAINED_BYTES_PER_READ : MAX_BYTES_PER_READ)
+        >= 1;
+  }
+
+  /** Keeps a past burst, such as the misses after a restart, from loading a large span for minutes. */
+  private double limitToRecentReads(ResidencyCandidate candidate, double weight) {
+    double recentWeight = Math.max(candidate.recentWeight, candidate.recentStandbyWeight);
+    return Math.min(
+        weight, (recentWeight + MIN_SURGE_READ_COUNT / readsPerSample) * RECENT_WEIGHT_FACTOR);
   }
 
   /**

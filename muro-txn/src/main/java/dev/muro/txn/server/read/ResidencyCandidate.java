@@ -25,6 +25,9 @@ final class ResidencyCandidate {
   /** The weight that the leader has reported to its standby. It decays. */
   double standbyWeight;
 
+  /** That weight on the scale of {@link #recentWeight}, with which it decays. */
+  double recentStandbyWeight;
+
   int unreportedSampleCount;
 
   /** The estimated size of the part that is not resident; 0 before the first chunk. */
@@ -54,12 +57,7 @@ final class ResidencyCandidate {
     return scalePerByte(getWeight());
   }
 
-  /** Like {@link #getWeightPerByte}, without {@link #standbyWeight}. */
-  double getSampleWeightPerByte() {
-    return scalePerByte(sampleWeight);
-  }
-
-  private double scalePerByte(double weight) {
+  double scalePerByte(double weight) {
     return weight * target.getMissCost() / Math.max(1, span.getSizeBytes() + remainingBytes);
   }
 
