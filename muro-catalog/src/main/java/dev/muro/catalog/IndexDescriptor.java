@@ -67,16 +67,46 @@ public record IndexDescriptor(
     GLOBAL
   }
 
-  /** Returns whether the keys of this secondary index give the exact values of {@code needed}. */
+  /**
+   * Returns whether the entries of this secondary index give the exact values of {@code needed}.
+   */
   public boolean coversColumns(TableDescriptor table, BitSet needed) {
     for (int column = needed.nextSetBit(0); column >= 0; column = needed.nextSetBit(column + 1)) {
-      if (columns.indexOf(column) < requiredEqualityColumns
-          || !table.columns().get(column).type().kind().hasOneFormPerValue()
-          || table.columns().get(column).type().kind().hasEnumType()) {
+      if (!listStoredColumns().contains(column) && !isDecodableFromKey(table, column)) {
         return false;
       }
     }
     return kind != Kind.CLUSTERED;
+  }
+
+  private boolean isDecodableFromKey(TableDescriptor table, int column) {
+    return columns.indexOf(column) >= requiredEqualityColumns
+        && table.columns().get(column).type().kind().hasOneFormPerValue()
+        && !table.columns().get(column).type().kind().hasEnumType();
+  }
+
+  /** Returns the columns that the value of each entry has beside its row's suffix. */
+  public List<Integer> listStoredColumns() {
+    return options == null ? List.of() : options.storedColumns();
+  }
+
+  /**
+   * Returns this new index with the stored columns that let it cover its keys and INCLUDE, if it
+   * stores any. The value of a unique entry stays a suffix, which hints and key checks rely on.
+   */
+  IndexDescriptor completeStoredColumns(TableDescriptor table) {
+    if (options == null || options.storedColumns().isEmpty()) {
+      return this;
+    }
+    List<Integer> keyColumns =
+        columns.stream()
+            .filter(column -> column >= 0 && !isDecodableFromKey(table, column))
+            .toList();
+    return withOptions(
+        options.withStoredColumns(
+            unique
+                ? List.of()
+                : TableFactory.concatDistinct(options.includedColumns(), keyColumns)));
   }
 
   /** Returns the value of each key column, as an expression over a row of {@code table}. */
@@ -128,10 +158,11 @@ public record IndexDescriptor(
 
   /** Returns the table's columns that decide a row's entry. */
   public List<Integer> listReadColumns() {
-    if (isPlain()) {
+    if (isPlain() && listStoredColumns().isEmpty()) {
       return columns;
     }
     BitSet read = new BitSet();
+    listStoredColumns().forEach(read::set);
     columns.stream().filter(column -> column >= 0).forEach(read::set);
     Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
         .forEach(expression -> read.or(Expressions.getReferencedColumns(expression)));
@@ -176,7 +207,12 @@ public record IndexDescriptor(
                     .toList(),
                 List.of(),
                 List.of(),
-                false);
+                false,
+                List.of());
+    return withOptions(declared.withCurrentMatches(true));
+  }
+
+  private IndexDescriptor withOptions(IndexOptions newOptions) {
     return new IndexDescriptor(
         keySpaceId,
         name,
@@ -190,7 +226,7 @@ public record IndexDescriptor(
         predicate,
         undeclaredColumnCount,
         isValid,
-        declared.withCurrentMatches(true));
+        newOptions);
   }
 
   /** Returns all keys of this index. */

@@ -314,19 +314,20 @@ final class TableFactory {
     List<IndexDescriptor> indexes = new ArrayList<>(table.indexes());
     indexes.add(
         new IndexDescriptor(
-            nextKeySpaceId++,
-            name,
-            isLocal ? IndexDescriptor.Kind.LOCAL : IndexDescriptor.Kind.GLOBAL,
-            columns,
-            columns.stream().map(descendingColumns::contains).toList(),
-            isLocal ? parentColumns.size() : 0,
-            unique,
-            constraint,
-            expressions,
-            predicate,
-            columns.size() - leading.size(),
-            /* isValid= */ true,
-            options == null ? null : options.selectKeys(declaredColumns, leading)));
+                nextKeySpaceId++,
+                name,
+                isLocal ? IndexDescriptor.Kind.LOCAL : IndexDescriptor.Kind.GLOBAL,
+                columns,
+                columns.stream().map(descendingColumns::contains).toList(),
+                isLocal ? parentColumns.size() : 0,
+                unique,
+                constraint,
+                expressions,
+                predicate,
+                columns.size() - leading.size(),
+                /* isValid= */ true,
+                options == null ? null : options.selectKeys(declaredColumns, leading))
+            .completeStoredColumns(table));
     return table.withIndexes(indexes);
   }
 

@@ -9,6 +9,7 @@ public enum ClusterFeature {
   WHOLE_SLICES(10, "a table with whole slices"),
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
+  INCLUDED_COLUMNS(10, "an index with INCLUDE"),
   TAILS(10, "reads of a parent's first rows from its tail"),
   EXTENDED_SEEKS(10, "the seeks and lookup joins that protocol version 10 adds to plans"),
   EVALUATED_WRITES(10, "log entries with evaluated rows"),

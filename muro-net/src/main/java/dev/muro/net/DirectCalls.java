@@ -1,15 +1,15 @@
 package dev.muro.net;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
- * Calls that a session sends and receives on its own thread, without this node's loop. The peer answers within a turn of its loop, or declines. An empty response stands for a decline and for every failure, after
- * which the caller uses an {@link Rpc}. Thread-safe.
+ * Calls that a session sends and receives on its own thread, without this node's loop. The peer
+ * answers within a turn of its loop, or declines. An empty response stands for a decline and for
+ * every failure, after which the caller uses an {@link Rpc}. Thread-safe.
  */
 public interface DirectCalls {
   /** A larger request or response is declined. */

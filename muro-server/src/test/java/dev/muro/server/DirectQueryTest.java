@@ -181,6 +181,58 @@ class DirectQueryTest {
     assertThat(readCounter("muro_tail_reads_total")).isGreaterThan(100);
   }
 
+  /** The reference reads the rows, since its condition is no key of an index. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void includedColumnsFollowWritesAndSchemaChanges(int seed) throws Exception {
+    Random random = new Random(seed);
+    List<String> changes =
+        List.of(
+            "UPDATE events SET a = (SELECT a FROM events WHERE item = 3 AND number = 1) WHERE number = 2",
+            "UPDATE events SET amount = amount + 0.250 WHERE item = 5 AND number = 1",
+            "ALTER TABLE events SET (column_groups = 'a; c')",
+            "UPDATE events SET moment = moment + 1, b = NULL WHERE item % 2 = 1",
+            "UPDATE events SET a = NULL WHERE number = 3",
+            "UPDATE items SET owner = (owner + 1) % 8",
+            "ALTER TABLE events ALTER amount TYPE numeric(12, 1)",
+            "ALTER TABLE events SET (slice_column = moment, slice_bounds = '90, 180')",
+            "INSERT INTO events (item, number, moment, amount) SELECT id, 900, id * 5, id FROM items",
+            "UPDATE events SET amount = -amount, moment = 200 - moment WHERE number = 900",
+            "ALTER TABLE events SET (clustering_path = '')",
+            "REINDEX TABLE events");
+    List<String> queries =
+        List.of(
+            "SELECT item, number, a, amount FROM events WHERE item%s = ? ORDER BY moment DESC, number DESC LIMIT 3",
+            "SELECT a, moment FROM events WHERE item%s = ? AND moment > 40 ORDER BY moment, number",
+            "SELECT a, c FROM events WHERE item%s = ? ORDER BY moment, number LIMIT 4",
+            "SELECT amount, b, item, number FROM events WHERE amount%s = ? ORDER BY item, number");
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
+      client.unwrap(PGConnection.class).setPrepareThreshold(0);
+      createTables(admin, random);
+      TestCluster.executeSql(
+          admin,
+          "DROP INDEX events_item_moment_idx",
+          "ALTER TABLE events ADD amount numeric",
+          "UPDATE events SET amount = number * 1.00",
+          "CREATE INDEX ON events (item, moment) INCLUDE (a, amount)",
+          "CREATE INDEX ON events (amount) INCLUDE (b)");
+      for (String change : changes) {
+        TestCluster.executeSql(admin, change);
+        for (String query : queries) {
+          int key = random.nextBoolean() ? 5 : random.nextInt(4);
+          String expected = runQuery(client, Route.OPERATORS, query.formatted(" + 0"), key);
+          assertThat(expected).startsWith("[");
+          for (Route route : Route.values()) {
+            assertThat(runQuery(client, route, query.formatted(""), key))
+                .as("%s with %d by %s after %s", query, key, route, change)
+                .isEqualTo(expected);
+          }
+        }
+      }
+    }
+  }
+
   @Test
   void preparedStatementFollowsSchemaChangesAndSettings() throws Exception {
     try (Connection admin = cluster.connect(0);

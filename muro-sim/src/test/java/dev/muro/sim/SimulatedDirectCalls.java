@@ -1,6 +1,5 @@
 package dev.muro.sim;
 
-import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -11,7 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** Direct calls between simulated nodes. Each direction takes as long as a preemption. */
 final class SimulatedDirectCalls {
@@ -59,7 +58,9 @@ final class SimulatedDirectCalls {
             .loop()
             .execute(
                 () ->
-                    server.loop().runOnCaller(() -> server.handler().apply(request).thenAccept(reply)));
+                    server
+                        .loop()
+                        .runOnCaller(() -> server.handler().apply(request).thenAccept(reply)));
         loop.schedule(TIMEOUT.toNanos(), () -> reply.accept(Bytes.EMPTY));
       }
     };

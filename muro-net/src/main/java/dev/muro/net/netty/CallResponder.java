@@ -20,7 +20,9 @@ final class CallResponder {
   private final Consumer<Bytes> writer;
   private final Queue<CompletableFuture<Bytes>> responses = new ArrayDeque<>();
 
-  /** Confined to the call loop. Nothing is written before, so no write is in progress in the move. */
+  /**
+   * Confined to the call loop. Nothing is written before, so no write is in progress in the move.
+   */
   private boolean hasMoved;
 
   /** {@code writer} writes one response without flushing it. */
@@ -65,7 +67,7 @@ final class CallResponder {
   void flushResponses() {
     if (writeResponses()) {
 
-  channel.flush();
+      channel.flush();
     }
   }
 }

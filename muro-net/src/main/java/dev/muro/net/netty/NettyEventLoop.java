@@ -1,6 +1,5 @@
 package dev.muro.net.netty;
 
-import java.util.List;
 import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
 import dev.muro.common.TaskProgress;
@@ -21,6 +20,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +61,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /** Answers the direct calls of other nodes' sessions. Its thread starts with the first one. */
   private final IoEventLoop callLoop;
+
   private final Consumer<Throwable> fatalErrorHandler;
   private final ExecutorService logPool;
   private final ExecutorService readPool;
@@ -85,7 +86,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     nettyLoop = createNettyLoop(loopThreads, ioHandlers);
     callLoop = createNettyLoop(new DefaultThreadFactory(name + "-calls"), ioHandlers);
 
-  logPool =
+    logPool =
         Executors.newSingleThreadExecutor(
             logProgress.wrapFactory(ThreadClass.FOREGROUND.createFactory(name + "-log-")));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);

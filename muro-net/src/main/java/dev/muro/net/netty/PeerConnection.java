@@ -1,6 +1,5 @@
 package dev.muro.net.netty;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -19,13 +18,16 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One TLS connection: checks the peer's identity, then passes its frames on. Confined to the node loop, except that the call loop reads the frames of direct calls. Any error closes the connection, and the dialer opens another.
+ * One TLS connection: checks the peer's identity, then passes its frames on. Confined to the node
+ * loop, except that the call loop reads the frames of direct calls. Any error closes the
+ * connection, and the dialer opens another.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
 final class PeerConnection extends ChannelInboundHandlerAdapter {
@@ -176,8 +178,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (responder != null) {
- responder.flushResponses();
- }
+      responder.flushResponses();
+    }
   }
 
   @Override
@@ -202,7 +204,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       abort();
     } else if (responder != null) {
       // A dialer that does not read its responses gets empty ones.
-      responder.addResponse(transport.answerCall(channel.isWritable() ? frame.payload() : Bytes.EMPTY));
+      responder.addResponse(
+          transport.answerCall(channel.isWritable() ? frame.payload() : Bytes.EMPTY));
       responder.writeResponses();
     } else if (link == null || peerHello == null) {
       acceptHello(frame);

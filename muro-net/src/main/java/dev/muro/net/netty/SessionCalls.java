@@ -1,16 +1,15 @@
 package dev.muro.net.netty;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
 import dev.muro.net.DirectCalls;
 import dev.muro.net.TrafficClass;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** Keeps a {@link CallConnection} from each poller to each peer that its sessions call. */
 final class SessionCalls implements DirectCalls {

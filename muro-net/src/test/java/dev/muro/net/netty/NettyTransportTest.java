@@ -297,7 +297,10 @@ class NettyTransportTest {
     listener
         .transport
         .getDirectCalls()
-        .serveCalls(request -> completedFuture(request.slice(0, 1).concat(request.slice(0, request.length() / 8))));
+        .serveCalls(
+            request ->
+                completedFuture(
+                    request.slice(0, 1).concat(request.slice(0, request.length() / 8))));
     TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
     try (TestPoller poller = new TestPoller()) {
       BooleanSupplier isAnswered =

@@ -10,6 +10,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.CancellationScope;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -304,6 +305,12 @@ public final class CatalogStore {
    */
   public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
     CatalogValidator.checkChange(() -> lockCatalog(transaction).catalog(), changed.catalog());
+    if (!topology.isActive(ClusterFeature.INCLUDED_COLUMNS)
+        && changed.catalog().tables().values().stream()
+            .flatMap(table -> table.listStoredIndexes().stream())
+            .anyMatch(index -> !index.listStoredColumns().isEmpty())) {
+      topology.requireActive(ClusterFeature.INCLUDED_COLUMNS);
+    }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);
     transaction.put(SystemKeys.CATALOG, value);

@@ -159,7 +159,8 @@ final class Page {
       MemorySegment.copy(
           memory, address + valueEnd, memory, address + valueEnd + growth, sizeBytes - valueEnd);
       for (int cell = count + index + 1; cell <= 2 * count; cell++) {
-        memory.set(OFFSET, address + (long) cell * Character.BYTES, (char) (getOffset(cell) + growth));
+        memory.set(
+            OFFSET, address + (long) cell * Character.BYTES, (char) (getOffset(cell) + growth));
       }
     }
     MemorySegment.copy(value.unwrap(), 0, memory, JAVA_BYTE, address + valueStart, value.length());
@@ -169,9 +170,11 @@ final class Page {
 
   /**
    * Puts the content that the page has after a write into {@code target}, a little-endian buffer. A
-   * null {@code value} deletes {@code key}, whose {@link #findIndex} is {@code found}. For the writer only.
+   * null {@code value} deletes {@code key}, whose {@link #findIndex} is {@code found}. For the
+   * writer only.
    */
-  void encodeWithWrite(int found, Bytes key, @Nullable Bytes value, ByteBuffer target) { int count = getEntryCount();
+  void encodeWithWrite(int found, Bytes key, @Nullable Bytes value, ByteBuffer target) {
+    int count = getEntryCount();
     int index = found < 0 ? ~found : found;
     int nextIndex = found < 0 ? index : index + 1;
     int newCount = count - (nextIndex - index) + (value == null ? 0 : 1);

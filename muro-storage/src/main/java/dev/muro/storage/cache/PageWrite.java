@@ -7,10 +7,9 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 interface PageWrite {
   /**
- * Returns the key's new value, or null to delete it.
- *
- * @param index that of the old value in {@code page}, or negative if there is none
- */
-
+   * Returns the key's new value, or null to delete it.
+   *
+   * @param index that of the old value in {@code page}, or negative if there is none
+   */
   @Nullable Bytes computeValue(Page page, int index);
 }

@@ -164,8 +164,7 @@ public final class ResidentSpan {
     Page page = Objects.requireNonNull(findFloorPage(key));
     int previousBytes = page.capacityBytes;
     boolean isWritten =
-        key.length() <= PageImage.MAX_KEY_BYTES
-            && memory.tryWrite(page, key, write);
+        key.length() <= PageImage.MAX_KEY_BYTES && memory.tryWrite(page, key, write);
     sizeBytes += page.capacityBytes - previousBytes;
     return isWritten && (page.getSizeBytes() <= 2 * PageImage.TARGET_BYTES || trySplitPage(page));
   }

@@ -3,7 +3,6 @@ package dev.muro.storage.cache;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ public record Tail(Bytes encoded) {
 
   private static final int COMPLETE = 1;
 
-  /** The rows exceed {@link #MAX_BYTES}. Writes do not change this state. */
+  /** The rows exceed {@link #MAX_BYTES}. Only a deletion ends this state. */
   private static final int OVERSIZED = 2;
 
   private static final int TIMESTAMP_OFFSET = 2;
@@ -61,21 +60,25 @@ public record Tail(Bytes encoded) {
   }
 
   /**
-   * Returns the tail of the first {@code rows}, which are all of the parent's if {@code isComplete}.
+   * Returns the tail of the first {@code rows}, which are all of the parent's if {@code
+   * isComplete}.
    *
    * @param childKeyEnd exceeds each child key that the parent has stored, even for a deleted row;
    *     null if unknown
    */
   static Tail encode(
-      TailShape shape, List<TailRow> rows, boolean isComplete, long timestamp, @Nullable Bytes childKeyEnd) {
+      TailShape shape,
+      List<TailRow> rows,
+      boolean isComplete,
+      long timestamp,
+      @Nullable Bytes childKeyEnd) {
     int count = Math.min(rows.size(), shape.rowCount());
     int state = isComplete && count == rows.size() ? COMPLETE : PARTIAL;
     BytesWriter writer = writeHeader(state, count, timestamp, childKeyEnd, 64 * count);
 
-  for (int index = 0; index < count && writer.size() <= MAX_BYTES; index++) {
+    for (int index = 0; index < count && writer.size() <= MAX_BYTES; index++) {
       writeRow(writer, shape, rows.get(index));
-
-  }
+    }
     return writer.size() > MAX_BYTES ? TOO_LARGE : new Tail(writer.toBytes());
   }
 
@@ -144,7 +147,7 @@ public record Tail(Bytes encoded) {
   Tail applyWrite(
       TailShape shape, int sourceIndex, Bytes childKey, @Nullable TailRow written, long timestamp) {
     if (isOversized()) {
-      return this;
+      return written == null ? UNKNOWN : this;
     }
     if (written != null && written.isOversized(shape)) {
       return UNKNOWN;
@@ -198,7 +201,8 @@ public record Tail(Bytes encoded) {
   private static TailRow readRow(BytesReader reader, TailShape shape) {
     int header = reader.readVarInt();
     int sourceCount = shape.sources().size();
-    return new TailRow(header % sourceCount, reader.readRaw(header / sourceCount), reader.readBytes());
+    return new TailRow(
+        header % sourceCount, reader.readRaw(header / sourceCount), reader.readBytes());
   }
 
   private BytesReader openRows() {

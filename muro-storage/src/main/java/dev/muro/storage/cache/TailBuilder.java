@@ -48,7 +48,9 @@ final class TailBuilder {
 
   /** See {@link Tail#encode} for {@code childKeyEnd}. */
   Tail build(@Nullable Bytes childKeyEnd) {
-    return failure == null ? Tail.encode(shape, rows, needsRows(), timestamp, childKeyEnd) : failure;
+    return failure == null
+        ? Tail.encode(shape, rows, needsRows(), timestamp, childKeyEnd)
+        : failure;
   }
 
   /** Adds the rows of the next source, and reads as few others as possible. */

@@ -148,7 +148,8 @@ final class TailCache {
         spans.applyToSpan(
             parentKey,
             retainedBytes,
-            (page, index) -> change.apply(index < 0 ? Tail.EMPTY : new Tail(page.copyValue(index))).encoded());
+            (page, index) ->
+                change.apply(index < 0 ? Tail.EMPTY : new Tail(page.copyValue(index))).encoded());
     if (isResident) {
       return;
     }

@@ -59,7 +59,7 @@ final class TailIterator implements StoreIterator {
       Bytes prefix = TailShape.translateKey(parent, TailShape.getKeySpaceId(range.start()));
       boolean needsRows = builder.needsRows();
       int byteCount = 0;
- Bytes lastKey = prefix;
+      Bytes lastKey = prefix;
       for (; rowKey != null && rowKey.startsWith(prefix); advance()) {
         lastKey = rowKey;
         if (byteCount > TailBuilder.MAX_SCAN_BYTES / 2) {
@@ -82,8 +82,8 @@ final class TailIterator implements StoreIterator {
         }
       }
       builder.finishSource();
- findParent();
- return lastKey.slice(prefix.length(), lastKey.length());
+      findParent();
+      return lastKey.slice(prefix.length(), lastKey.length());
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.storage.cache;
 
-import dev.muro.storage.StoreReader;
-import dev.muro.storage.StoreView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -9,6 +7,8 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Store;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.storage.rocks.RocksStore;

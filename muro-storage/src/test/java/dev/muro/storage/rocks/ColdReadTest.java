@@ -1,7 +1,5 @@
 package dev.muro.storage.rocks;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ColdReadTest {
   private static final long MILLISECOND = 1_000_000;
@@ -66,7 +66,8 @@ final class ColdReadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void coldStoreOrMemoryReaderReadsNoFileButServesWhatAViewHasRead(boolean isCold, @TempDir Path directory) {
+  void coldStoreOrMemoryReaderReadsNoFileButServesWhatAViewHasRead(
+      boolean isCold, @TempDir Path directory) {
     try (RocksStore store = RocksStore.open(directory)) {
       WriteBatch batch = store.createBatch();
       Mvcc.insert(batch, KEY, 1, KEY);

@@ -10,6 +10,7 @@ import dev.muro.table.IndexKeys;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.types.IndexValues;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.ArrayList;
@@ -298,7 +299,7 @@ public final class CompiledSeek {
             readsParts && table.layout().isSliced()
                 ? PartLookup.findSlice(table, index, entry.key())
                 : 0;
-        appendRowRequests(entry.value(), slice, rowRequests);
+        appendRowRequests(IndexValues.getSuffix(entry.value()), slice, rowRequests);
       }
     }
   }

@@ -9,6 +9,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.types.IndexValues;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.Iterator;
@@ -35,11 +36,14 @@ final class PartLookup implements PartReader {
   /** The slices that can have the row without a directory entry. */
   private final List<Integer> probedSlices;
 
-  /** Creates the lookup of {@code suffix}, whose row is in {@code slice} if it exists. */
+  /**
+   * Creates the lookup of {@code suffix}, or of the value of an index entry, whose row is in {@code
+   * slice} if it exists.
+   */
   PartLookup(PartSelection selection, Bytes suffix, int slice) {
     this.selection = selection;
     this.table = selection.getScan().table();
-    this.suffix = suffix;
+    this.suffix = IndexValues.getSuffix(suffix);
     this.slice = table.layout().slices().size() == 1 ? 0 : slice;
     if (this.slice == UNKNOWN_SLICE && table.layout().hasWholeSlices()) {
       SliceLocator locator = new SliceLocator(table, suffix);

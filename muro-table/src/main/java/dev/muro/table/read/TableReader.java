@@ -272,7 +272,7 @@ public final class TableReader {
       entries.forEach(
           entry ->
               requests.add(
-                  new ReadRequest.Get(StorageKeys.createKey(scan.table().id(), entry.value()))));
+                  new ReadRequest.Get(scan.createRowKey(entry))));
       for (ReadResult result : readFirst(requests, scan.forUpdate(), scan, 1)) {
         rows.add(result.rows().isEmpty() ? null : scan.decodeRow(result.rows().getFirst()));
       }

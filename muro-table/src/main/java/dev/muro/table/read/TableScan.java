@@ -9,6 +9,7 @@ import dev.muro.common.Bytes;
 import dev.muro.table.IndexExpressions;
 import dev.muro.table.IndexKeys;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.types.IndexValues;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.BitSet;
@@ -116,9 +117,24 @@ public record TableScan(
     List<@Nullable Object> values = KeyCodec.decode(StorageKeys.getSuffix(entry.key()));
     int requiredCount = index.requiredEqualityColumns();
     int offset = (requiredCount > 0 ? table.getParentDepth() : 0) - requiredCount;
-    projection.stream()
-        .forEach(column -> row[column] = values.get(offset + index.columns().indexOf(column)));
-    row[row.length - 1] = StorageKeys.createKey(table.id(), entry.value());
+    List<Integer> storedColumns = index.listStoredColumns();
+    if (!storedColumns.isEmpty()) {
+      RowCodec.decodeInto(IndexValues.getIncludedRow(entry.value()), projection, row);
+    }
+    for (int column = projection.nextSetBit(0);
+        column >= 0;
+        column = projection.nextSetBit(column + 1)) {
+      if (!storedColumns.contains(column)) {
+        row[column] = values.get(offset + index.columns().indexOf(column));
+      }
+    }
+    row[row.length - 1] = createRowKey(entry);
+
     return row;
+  }
+
+  /** Returns the storage key of the row that {@code indexEntry} names. */
+  Bytes createRowKey(KeyValue indexEntry) {
+    return StorageKeys.createKey(table.id(), IndexValues.getSuffix(indexEntry.value()));
   }
 }

@@ -15,6 +15,7 @@ import dev.muro.common.SqlState;
 import dev.muro.table.IndexExpressions;
 import dev.muro.table.IndexKeys;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.types.IndexValues;
 import dev.muro.types.RowCodec;
 import dev.muro.types.SqlArray;
 import java.util.ArrayList;
@@ -93,7 +94,10 @@ public final class RowEncoder {
       Bytes suffix = StorageKeys.getSuffix(rowKey);
       Bytes parentSuffix = StorageKeys.truncateSuffix(suffix, table.getParentDepth());
       return new KeyValue(
-          checkKeySize(index, IndexKeys.encodeEntry(table, index, parentSuffix, row)), suffix);
+          checkKeySize(index, IndexKeys.encodeEntry(table, index, parentSuffix, row)),
+          index.listStoredColumns().isEmpty()
+              ? suffix
+              : IndexValues.encodeWithRow(suffix, encodeColumns(row, index.listStoredColumns())));
     }
     Bytes value =
         table.layout().isFragmented()

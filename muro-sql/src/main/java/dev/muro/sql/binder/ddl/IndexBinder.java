@@ -148,14 +148,17 @@ record IndexBinder(BindContext context, Statement.CreateIndex create, Set<Spelli
             || create.columns().stream().anyMatch(Statement.IndexColumn::descending))) {
       throw SqlErrors.createUnsupported("UNIQUE, INCLUDE or an order with index method " + method);
     }
+    List<Integer> includedColumns =
+        create.includedColumns().stream()
+            .map(context.getNames().resolveTable(create.table())::getColumnIndex)
+            .toList();
     return new IndexOptions(
         method,
         create.columns().stream().map(this::formatKeyClause).toList(),
-        create.includedColumns().stream()
-            .map(context.getNames().resolveTable(create.table())::getColumnIndex)
-            .toList(),
+        includedColumns,
         List.copyOf(spellings),
-        hasCorrectedFunction);
+        hasCorrectedFunction,
+        includedColumns);
   }
 
   private String formatKeyClause(Statement.IndexColumn column) {

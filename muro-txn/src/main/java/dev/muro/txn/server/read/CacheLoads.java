@@ -72,9 +72,9 @@ public final class CacheLoads {
   private static final double RECENT_DECAY_PER_TICK = computeDecayPerTick(RECENT_HALF_LIFE_SECONDS);
 
   /** At a steady rate, a weight is this multiple of the recent one. */
- private static final double RECENT_WEIGHT_FACTOR = HALF_LIFE_SECONDS / RECENT_HALF_LIFE_SECONDS;
+  private static final double RECENT_WEIGHT_FACTOR = HALF_LIFE_SECONDS / RECENT_HALF_LIFE_SECONDS;
 
- /** These recent reads, about 350 a second, are no surge. Their misses cost little. */
+  /** These recent reads, about 350 a second, are no surge. Their misses cost little. */
   private static final double MIN_SURGE_READ_COUNT = 1000;
 
   /** A span without resident keys is forgotten below this weight. */
@@ -238,7 +238,7 @@ public final class CacheLoads {
             : getCandidates(localTarget).findOrAddCandidate(request.key(), request.tailShape());
     if (candidate != null) {
       candidate.standbyWeight = request.weight();
- candidate.recentStandbyWeight = request.weight() / RECENT_WEIGHT_FACTOR;
+      candidate.recentStandbyWeight = request.weight() / RECENT_WEIGHT_FACTOR;
       continueLoad(candidate.target);
     }
   }
@@ -266,12 +266,11 @@ public final class CacheLoads {
 
   private void ageCandidate(ResidencyCandidate candidate) {
     double surgeWeight =
-        (candidate.recentWeight - MIN_SURGE_READ_COUNT / readsPerSample)
-            * RECENT_WEIGHT_FACTOR;
+        (candidate.recentWeight - MIN_SURGE_READ_COUNT / readsPerSample) * RECENT_WEIGHT_FACTOR;
     candidate.sampleWeight = Math.max(candidate.sampleWeight * DECAY_PER_TICK, surgeWeight);
     candidate.recentWeight *= RECENT_DECAY_PER_TICK;
     candidate.standbyWeight *= DECAY_PER_TICK;
- candidate.recentStandbyWeight *= RECENT_DECAY_PER_TICK;
+    candidate.recentStandbyWeight *= RECENT_DECAY_PER_TICK;
     long sizeBytes = candidate.span.getSizeBytes();
     boolean isUnused = sizeBytes == 0 && candidate.getWeight() < MIN_RETAINED_WEIGHT;
     if (isUnused) {
@@ -304,7 +303,10 @@ public final class CacheLoads {
         candidate.unreportedSampleCount = 0;
         notifyStandby(
             route,
-            new CacheLoadRequest(key, limitToRecentReads(candidate, candidate.sampleWeight) * computeStandbyFactor(), tailShape));
+            new CacheLoadRequest(
+                key,
+                limitToRecentReads(candidate, candidate.sampleWeight) * computeStandbyFactor(),
+                tailShape));
       }
     }
   }
@@ -374,7 +376,9 @@ public final class CacheLoads {
         >= 1;
   }
 
-  /** Keeps a past burst, such as the misses after a restart, from loading a large span for minutes. */
+  /**
+   * Keeps a past burst, such as the misses after a restart, from loading a large span for minutes.
+   */
   private double limitToRecentReads(ResidencyCandidate candidate, double weight) {
     double recentWeight = Math.max(candidate.recentWeight, candidate.recentStandbyWeight);
     return Math.min(

@@ -1,6 +1,5 @@
 package dev.muro.txn.server.read;
 
-import java.util.stream.Stream;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
@@ -18,6 +17,7 @@ import dev.muro.txn.server.mirror.Mirror;
 import dev.muro.types.IndexValues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -33,12 +33,12 @@ public final class DirectReadPermit {
       BooleanSupplier lease) {}
 
   private final DirectReads permits;
-  
+
   private final PendingKeys pendingKeys;
   private final @Nullable Mirror mirror;
 
-/** The cache that the mirror had when it created this permit. */
-private final @Nullable StoreReader mirroredRows;
+  /** The cache that the mirror had when it created this permit. */
+  private final @Nullable StoreReader mirroredRows;
 
   /** The descriptor whose spans lead to this permit; null while it is revoked. */
   private @Nullable GroupDescriptor registered;
@@ -51,9 +51,9 @@ private final @Nullable StoreReader mirroredRows;
     this(group.directReads(), pendingKeys, null);
   }
 
-  public DirectReadPermit(
-      DirectReads permits, PendingKeys pendingKeys, @Nullable Mirror mirror) { this.permits = permits;
- mirroredRows = mirror == null ? null : mirror.getCache();
+  public DirectReadPermit(DirectReads permits, PendingKeys pendingKeys, @Nullable Mirror mirror) {
+    this.permits = permits;
+    mirroredRows = mirror == null ? null : mirror.getCache();
 
     this.pendingKeys = pendingKeys;
     this.mirror = mirror;
@@ -69,7 +69,8 @@ private final @Nullable StoreReader mirroredRows;
   }
 
   /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
-  StoreReader getStore() { return mirroredRows == null ? permits.getLocalReader() : mirroredRows;
+  StoreReader getStore() {
+    return mirroredRows == null ? permits.getLocalReader() : mirroredRows;
   }
 
   /** Returns null if the keys are in this node's store. */

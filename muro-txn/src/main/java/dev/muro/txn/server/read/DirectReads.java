@@ -1,11 +1,11 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.storage.StoreReader;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.Event;
 import dev.muro.storage.Store;
+import dev.muro.storage.StoreReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.KeyRange;
@@ -129,7 +129,9 @@ public final class DirectReads {
         (_, failure) -> callback.accept(failure == null ? read.validateResults() : null));
   }
 
-  /** Reads this node's store without waiting, with the rows that the index scans name. Thread-safe. */
+  /**
+   * Reads this node's store without waiting, with the rows that the index scans name. Thread-safe.
+   */
   DirectRead attemptRead(List<ReadRequest> reads, long schemaVersion, long timestamp) {
     DirectRead read = new DirectRead(this, reads, schemaVersion, timestamp);
     if (read.admitReads(/* usesMirrors= */ false)) {
@@ -139,7 +141,9 @@ public final class DirectReads {
     return read;
   }
 
-  /** Returns the reader of this node's store for the calling thread. The node loop reads no file. */
+  /**
+   * Returns the reader of this node's store for the calling thread. The node loop reads no file.
+   */
   StoreReader getLocalReader() {
     return loop.isInLoop() ? blockingStore.getMemoryReader() : blockingStore.getNonBlockingReader();
   }

@@ -1,6 +1,5 @@
 package dev.muro.txn.server.read;
 
-import java.util.concurrent.CompletableFuture;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeId;
@@ -18,6 +17,7 @@ import dev.muro.txn.routing.DirectReader;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.mirror.Mirrors;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +113,9 @@ public final class SiteReads implements DirectReader {
     Admission.Permit permit = admission.tryAdmit(AdmissionClass.NEIGHBOR_TRANSACTION);
     if (permit == null) {
       // The caller repeats the read as a request, which waits in the queue.
-      return CompletableFuture.completedFuture(Bytes.EMPTY); } admission.releasePermit(permit);
+      return CompletableFuture.completedFuture(Bytes.EMPTY);
+    }
+    admission.releasePermit(permit);
     SiteRead request = REQUEST_CODEC.decode(message);
     if (localReads.hasReached(request.timestamp())) {
       return CompletableFuture.completedFuture(answerRead(request));
