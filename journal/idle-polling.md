@@ -50,3 +50,5 @@ On a host with almost no steal, all ten nodes of `region` polled. One second abo
 
 `sched_yield` did not keep the pollers from competing: on a saturated node they took 26% of a core, beside 19% for compaction and 12% for audits. Beside
 [real-time loops](real-time-loops.md) no other thread has idle priority, which ends that. With 1 to 3% steal, polling showed no gain in that entry's comparison.
+
+On 41 machines, polling then took 58 of 164 cores. It now starts only above 4.5% of steal, between the ranges with and without a measured gain. The new threshold itself was not measured, since the test machine has no steal.

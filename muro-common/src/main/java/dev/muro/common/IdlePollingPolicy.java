@@ -2,8 +2,11 @@ package dev.muro.common;
 
 /** Decides once a second whether {@link IdlePolling} is worth its CPU time. Not thread-safe. */
 final class IdlePollingPolicy {
-  /** Above this share of the CPUs' time, steal reaches the 99th percentile of requests. */
-  private static final double MIN_STEAL_SHARE = 0.01;
+  /**
+   * Polling lowered the 99th percentile of reads at 6 to 15% of steal, but not at 1 to 3%. See
+   * journal/idle-polling.md.
+   */
+  private static final double MIN_STEAL_SHARE = 0.045;
 
   /**
    * The steal must last for this many consecutive seconds. The first touch of a node's memory also

@@ -12,7 +12,7 @@ class IdlePollingPolicyTest {
 
   @Test
   void needsBothStealAndWork() {
-    assertThat(countPollingSeconds(100, 0.005, 2)).isZero();
+    assertThat(countPollingSeconds(100, 0.03, 2)).isZero();
     assertThat(countPollingSeconds(100, Double.NaN, 2)).isZero();
     assertThat(countPollingSeconds(100, 0.05, 0.1)).isZero();
   }
