@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One node's view of the shared store. It reports the rounds of adaptive snapshots. */
 record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSampled)
@@ -49,7 +50,7 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
       @Override
       public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
         try {
-          observer.accept(requests.stream().map(GatewayKvClient::getStartKey).toList());
+          observer.accept(requests.stream().flatMap(GatewayKvClient::listStartKeys).toList());
         } catch (MuroException e) {
           return CompletableFuture.failedFuture(e);
         }
@@ -59,6 +60,11 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
       @Override
       public long getTimestamp() {
         return snapshot.getTimestamp();
+      }
+
+      @Override
+      public boolean servesTails() {
+        return snapshot.servesTails();
       }
 
       @Override
@@ -123,10 +129,10 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
     return store.clearSpans(spans, schemaVersion);
   }
 
-  private static Bytes getStartKey(ReadRequest request) {
+  private static Stream<Bytes> listStartKeys(ReadRequest request) {
     return switch (request) {
-      case ReadRequest.Get get -> get.key();
-      case ReadRequest.Scan scan -> scan.span().start();
+      case ReadRequest.Get get -> Stream.of(get.key());
+      case ReadRequest.Scan scan -> scan.listSpans().stream().map(Span::start);
     };
   }
 }

@@ -1,6 +1,8 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Invariants;
@@ -9,6 +11,7 @@ import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
@@ -22,11 +25,14 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.WorkloadSample;
 import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -149,12 +155,36 @@ final class MemoryKvClient implements KvClient {
       results.add(
           switch (request) {
             case ReadRequest.Get(var key, _) -> ReadResult.ofValue(key, entries.get(key));
+            case ReadRequest.Scan scan when scan.tail() != null -> readTail(scan, scan.tail());
             case ReadRequest.Scan scan ->
                 readScan(scan.span(), scan.reverse(), Math.min(maxScanRows, scan.maxRows()));
           });
       returnedRowCount.addAndGet(results.getLast().rows().size());
     }
     return CompletableFuture.completedFuture(results);
+  }
+
+  /** Returns whole rows, which have at least the columns of {@code shape}. */
+  private ReadResult readTail(ReadRequest.Scan scan, TailShape shape) {
+    Comparator<KeyValue> order =
+        Comparator.comparing(
+            row -> {
+              BytesWriter sortKey = new BytesWriter();
+              for (TailShape.SortColumn column : shape.sortColumns()) {
+                Object[] values = Arrays.copyOf(RowCodec.decode(row.value()), Long.SIZE);
+                KeyCodec.writeValue(sortKey, values[column.column()], column.descending());
+              }
+              return sortKey.writeRaw(StorageKeys.getSuffix(row.key())).toBytes();
+            });
+    Bytes parent = StorageKeys.getSuffix(scan.span().start());
+    List<KeyValue> rows =
+        shape.sources().stream()
+            .map(source -> Span.ofPrefix(StorageKeys.createKey(source.keySpaceId(), parent)))
+            .flatMap(span -> listEntries(span).stream())
+            .sorted(shape.reverse() ? order.reversed() : order)
+            .limit(shape.rowCount())
+            .toList();
+    return new ReadResult(rows, scan.span(), /* isTail= */ true);
   }
 
   private ReadResult readScan(Span span, boolean reverse, int maxRows) {
@@ -210,6 +240,11 @@ final class MemoryKvClient implements KvClient {
           hasLocalCopy.test(key)
               ? new LocalView.Open(span, columnStore.getObservedStore().openScanView())
               : new LocalView.Absent());
+    }
+
+    @Override
+    public boolean servesTails() {
+      return true;
     }
 
     @Override

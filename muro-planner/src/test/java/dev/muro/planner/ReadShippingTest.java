@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Timeout;
 class ReadShippingTest {
   private static final String BALANCE = "SELECT balance FROM accounts WHERE account_id = $1";
 
-  /** Its bound makes it read the index first, however few rows the account has. */
+  /** Its bound makes it read the index and then the rows, instead of a tail. */
   private static final String HISTORY =
       "SELECT transfer_id + 0 * counterparty_id FROM transactions WHERE account_id = $1"
           + " AND posted_at > '2000-01-01' ORDER BY posted_at DESC LIMIT 10";

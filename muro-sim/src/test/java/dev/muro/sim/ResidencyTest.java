@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.storage.WriteBatch;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KvTransaction;
@@ -55,6 +56,23 @@ class ResidencyTest {
     runSeconds(4, () -> readRow(node, SECOND, 600));
 
     assertThat(listResidentKeySpaces()).containsExactly(SECOND);
+  }
+
+  @Test
+  void spanWithFarMoreWritesThanReadsIsNotResident() {
+    readKeySpace(FIRST, 20);
+    assertThat(listResidentKeySpaces()).containsExactly(FIRST);
+
+    for (int count = 0; count < 200; count++) {
+      WriteBatch batch = cluster.getStore(node).createBatch();
+      Mvcc.insert(batch, FIRST.concat(Bytes.of(100, count)), 1, Bytes.of(1));
+      cluster.getStore(node).write(batch);
+    }
+    cluster.runFor(Duration.ofSeconds(20));
+    readKeySpace(FIRST, 20);
+    assertThat(listResidentKeySpaces()).isEmpty();
+    readKeySpace(FIRST, 100);
+    assertThat(listResidentKeySpaces()).containsExactly(FIRST);
   }
 
   @Test

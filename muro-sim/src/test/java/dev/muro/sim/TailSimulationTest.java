@@ -106,6 +106,7 @@ class TailSimulationTest {
     }
 
     assertThat(readParent(MIRROR, 5)).isCompletedWithValue(true);
+    assertThat(cluster.await(readParent(getNode(3, 0), 6))).as("a tail from another site").isTrue();
     assertThat(List.of(LEADER, STANDBY, getNode(2, 0)))
         .map(node -> hasResidentTail(node, 5))
         .containsExactly(true, true, false);

@@ -16,6 +16,11 @@ abstract class ForwardingSnapshot implements KvSnapshot {
   }
 
   @Override
+  public final boolean servesTails() {
+    return delegate.servesTails();
+  }
+
+  @Override
   public final boolean isStale() {
     return delegate.isStale();
   }

@@ -47,6 +47,9 @@ public final class ResidentSpan {
 
   private int pendingBytes;
 
+  /** The writes to the range so far, resident or not. Other threads may read an earlier count. */
+  private int writeCount;
+
   ResidentSpan(Span range, PageMemory memory) {
     this.range = range;
     this.memory = memory;
@@ -69,6 +72,15 @@ public final class ResidentSpan {
   /** Returns whether the cache has dropped this span for good. */
   public boolean isRemoved() {
     return removed;
+  }
+
+  /** Returns the number of writes to the range, which wraps around. */
+  public int getWriteCount() {
+    return writeCount;
+  }
+
+  void countWrite() {
+    writeCount++;
   }
 
   void markRemoved() {

@@ -245,6 +245,7 @@ public final class ResidentSpans {
     if (span == null || !span.getRange().contains(key)) {
       return false;
     }
+    span.countWrite();
     if (key.compareTo(span.getResidentEnd()) >= 0) {
       span.recordPendingWrite(key, retainedBytes, write);
       return false;

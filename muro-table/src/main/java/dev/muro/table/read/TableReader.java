@@ -269,10 +269,7 @@ public final class TableReader {
     }
     if (entries.isEmpty() || !scan.readsParts()) {
       List<ReadRequest> requests = new ArrayList<>(entries.size());
-      entries.forEach(
-          entry ->
-              requests.add(
-                  new ReadRequest.Get(scan.createRowKey(entry))));
+      entries.forEach(entry -> requests.add(new ReadRequest.Get(scan.createRowKey(entry))));
       for (ReadResult result : readFirst(requests, scan.forUpdate(), scan, 1)) {
         rows.add(result.rows().isEmpty() ? null : scan.decodeRow(result.rows().getFirst()));
       }

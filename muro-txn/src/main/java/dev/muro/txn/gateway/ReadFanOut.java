@@ -145,7 +145,8 @@ final class ReadFanOut {
           pieces.isEmpty() ? scan.maxBytes() : Math.max(1, scan.maxBytes() / (2 * pieceCount));
       ReadRequest read =
           new ReadRequest.Scan(
-              segment.span(), scan.reverse(), scan.maxRows(), maxBytes, scan.rowKeySpaceId());
+                  segment.span(), scan.reverse(), scan.maxRows(), maxBytes, scan.rowKeySpaceId())
+              .withTail(segments.size() == 1 ? scan.tail() : null);
       pieces.add(addPiece(segment.route(), read));
     }
     return pieces;
@@ -197,7 +198,7 @@ final class ReadFanOut {
   private static ReadResult extendResumeSpan(ReadRequest.Scan scan, Piece piece) {
     ReadResult result = piece.getResult();
     Span resumeSpan = result.resumeSpan();
-    if (resumeSpan == null) {
+    if (resumeSpan == null || result.isTail()) {
       return result;
     }
     return new ReadResult(

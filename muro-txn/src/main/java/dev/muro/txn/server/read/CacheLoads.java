@@ -57,6 +57,15 @@ public final class CacheLoads {
 
   private static final double MIN_LOAD_WEIGHT = 7.5;
 
+  /** The update of a resident page costs this share of a point read of the store. */
+  private static final double WRITE_COST = 0.4;
+
+  /** The pages of a smaller span stay in the processor's cache, so its writes are cheap. */
+  private static final long MIN_COSTLY_WRITE_BYTES = 64 << 10;
+
+  /** A span is evicted once its writes cost this multiple of what its reads save. */
+  private static final double MAX_WRITE_COST_RATIO = 3;
+
   /** A load costs as much as one miss per 2 KiB. It starts earlier, to precede a peak. */
   private static final double MAX_BYTES_PER_READ = 32 << 10;
 
@@ -271,14 +280,31 @@ public final class CacheLoads {
     candidate.recentWeight *= RECENT_DECAY_PER_TICK;
     candidate.standbyWeight *= DECAY_PER_TICK;
     candidate.recentStandbyWeight *= RECENT_DECAY_PER_TICK;
+    int writeCount = candidate.span.getWriteCount();
+    candidate.decayedWriteCount =
+        candidate.decayedWriteCount * DECAY_PER_TICK + (writeCount - candidate.lastWriteCount);
+    candidate.lastWriteCount = writeCount;
     long sizeBytes = candidate.span.getSizeBytes();
     boolean isUnused = sizeBytes == 0 && candidate.getWeight() < MIN_RETAINED_WEIGHT;
     if (isUnused) {
       candidate.spans.removeSpan(candidate.span);
+    } else if (sizeBytes > 0 && computeWriteCostRatio(candidate) > MAX_WRITE_COST_RATIO) {
+      candidate.evictBytes(computeEvictionBytes(candidate.target.getCache()));
     } else if ((!candidate.target.equals(localTarget) || candidate.spans.getTailShape() != null)
         && sizeBytes > 2 * candidate.loadedBytes + MIN_RELOAD_GROWTH_BYTES) {
       candidate.evictBytes(sizeBytes);
     }
+  }
+
+  /** Returns what the writes of a resident span cost, over what its reads save. */
+  private double computeWriteCostRatio(ResidencyCandidate candidate) {
+    if (candidate.span.getSizeBytes() + candidate.remainingBytes < MIN_COSTLY_WRITE_BYTES) {
+      return 0;
+    }
+    double weight = Math.max(MIN_LOAD_WEIGHT, limitToRecentReads(candidate, candidate.getWeight()));
+    return WRITE_COST
+        * candidate.decayedWriteCount
+        / (weight * readsPerSample * candidate.target.getMissCost());
   }
 
   private void countSample(CacheTarget target, ReadSampler.Sample sample) {
@@ -361,6 +387,7 @@ public final class CacheLoads {
   private boolean isWorthLoading(ResidencyCandidate candidate) {
     return candidate.getWeight() >= MIN_LOAD_WEIGHT
         && hasEnoughReads(candidate)
+        && computeWriteCostRatio(candidate) <= 1
         && !candidate.span.isRemoved()
         && !candidate.span.getRemainder().isEmpty()
         && node.getMonotonicNanos() >= candidate.retryNanos;

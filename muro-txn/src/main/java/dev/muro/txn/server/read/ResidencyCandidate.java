@@ -28,6 +28,11 @@ final class ResidencyCandidate {
   /** That weight on the scale of {@link #recentWeight}, with which it decays. */
   double recentStandbyWeight;
 
+  /** The writes to the span. It decays like {@link #sampleWeight}. */
+  double decayedWriteCount;
+
+  int lastWriteCount;
+
   int unreportedSampleCount;
 
   /** The estimated size of the part that is not resident; 0 before the first chunk. */
