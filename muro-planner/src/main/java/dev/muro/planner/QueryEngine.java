@@ -24,6 +24,7 @@ import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.program.ReadProgram;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
+import dev.muro.planner.physical.ParameterClass;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlannerOptions;
 import dev.muro.planner.physical.PlanningEnvironment;
@@ -173,7 +174,8 @@ public final class QueryEngine implements AutoCloseable {
                 createEnvironment(catalog),
                 evaluation.withoutBindings(),
                 statement.effects(),
-                FetchMode.isCursor(evaluation))
+                FetchMode.isCursor(evaluation),
+                new ParameterClass())
             .planStatement(statement, !inReadWriteTransaction);
     DeferredUpdate deferred = plan.getDeferredUpdate();
     if (deferred != null
@@ -185,11 +187,14 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code plan} still suits the statistics, the layout and {@code evaluation}. An
-   * outdated plan gives the same rows. The caller checks the catalog version, which does affect
-   * them.
+   * Returns whether {@code plan} still suits the statistics, the layout and {@code evaluation}. A
+   * plan may run only with parameters for which this is true. The caller checks the catalog
+   * version.
    */
   public boolean isCurrent(StatementPlan plan, EvaluationContext evaluation) {
+    if (!plan.getParameterClass().contains(evaluation)) {
+      return false;
+    }
     PhysicalPlan physical = plan.getPhysicalPlan();
     EvaluationContext planned = plan.getPlannedEvaluation();
     boolean isLarge = false;
@@ -199,6 +204,7 @@ public final class QueryEngine implements AutoCloseable {
           (current.rowCount() + SMALL_ROW_COUNT) / (used.getValue().rowCount() + SMALL_ROW_COUNT);
       if (ratio > REPLAN_FACTOR
           || ratio < 1 / REPLAN_FACTOR
+          || (!physical.isRobust() && !current.columns().equals(used.getValue().columns()))
           || (planned != null && !current.equals(used.getValue()))) {
         return false;
       }

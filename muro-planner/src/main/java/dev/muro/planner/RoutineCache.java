@@ -38,7 +38,7 @@ final class RoutineCache {
   private final Catalog catalog;
   private final Map<String, Header> headers = new ConcurrentHashMap<>();
   private final Map<Key, CompiledRoutine> routines = new ConcurrentHashMap<>();
-  private final Map<EmbeddedStatement, StatementPlan> plans = new ConcurrentHashMap<>();
+  private final Map<EmbeddedStatement, PlanCache> plans = new ConcurrentHashMap<>();
   private final AtomicLong textLength = new AtomicLong();
   private final AtomicLong planBytes = new AtomicLong();
 
@@ -99,18 +99,19 @@ final class RoutineCache {
 
   StatementPlan getPlan(
       EmbeddedStatement statement, QueryEngine engine, EvaluationContext evaluation) {
-    StatementPlan plan = plans.get(statement);
-    if (plan == null || !engine.isCurrent(plan, evaluation)) {
+    PlanCache cache = plans.get(statement);
+    StatementPlan plan = cache == null ? null : cache.findPlan(engine, evaluation);
+    if (plan == null) {
       // Each EXECUTE adds a plan.
       if (planBytes.addAndGet(
-              plan == null ? PLAN_OVERHEAD_BYTES + statement.getBound().planHeapBytes() : 0)
+              cache == null ? PLAN_OVERHEAD_BYTES + statement.getBound().planHeapBytes() : 0)
           > 2 * MAX_PLAN_BYTES) {
         planBytes.set(0);
         routines.clear();
         plans.clear();
       }
       plan = engine.plan(statement.getBound(), catalog, true, evaluation);
-      plans.put(statement, plan);
+      plans.computeIfAbsent(statement, _ -> new PlanCache()).addPlan(plan, evaluation);
     }
     return plan;
   }

@@ -18,7 +18,9 @@ import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.exec.program.ReadProgram;
+import dev.muro.planner.physical.ParameterClass;
 import dev.muro.planner.physical.PhysicalPlan;
+import dev.muro.planner.physical.PlanRank;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.sql.plan.FunctionEffects;
@@ -61,6 +63,7 @@ public final class StatementPlan {
   private final CostModel costModel;
   private final Set<NodeId> unreachableNodes;
   private final @Nullable EvaluationContext plannedEvaluation;
+  private final ParameterClass parameterClass;
   private final List<Span> readSpans;
   private final List<Span> snapshotSpans;
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
@@ -78,7 +81,9 @@ public final class StatementPlan {
       Output output,
       boolean isRepeatable,
       EvaluationContext evaluation,
+      ParameterClass parameterClass,
       QueryOutput queryOutput) {
+    this.parameterClass = parameterClass;
     this.queryOutput = queryOutput;
     this.isRepeatable = isRepeatable;
     this.effects = effects;
@@ -216,6 +221,19 @@ public final class StatementPlan {
   /** Returns the parameters and settings that the plan was made for; null if it suits all. */
   public @Nullable EvaluationContext getPlannedEvaluation() {
     return plannedEvaluation;
+  }
+
+  ParameterClass getParameterClass() {
+    return parameterClass;
+  }
+
+  PlanRank getRank() {
+    return steps == null
+        ? physical.getRank()
+        : steps.steps().stream()
+            .map(step -> step.plan().getRank())
+            .reduce(PlanRank::plus)
+            .orElseThrow();
   }
 
   /** Returns whether it only reads tables, all as of its start, and is not short. */

@@ -3,9 +3,12 @@ package dev.muro.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.operator.Rows;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.planner.physical.ParameterClass;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
+import dev.muro.planner.physical.PlannerOptions;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.FunctionEffects;
@@ -18,18 +21,35 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Plans one statement, for the parameters and settings of {@code evaluation}. */
+/**
+ * Plans one statement, for the parameters and settings of {@code evaluation}.
+ *
+ * @param parameterClass is restricted to the values that may use the plan
+ */
 record StatementPlanner(
     PlanningEnvironment environment,
     EvaluationContext evaluation,
     FunctionEffects effects,
-    boolean isCursor) {
+    boolean isCursor,
+    ParameterClass parameterClass) {
   /**
    * Plans a query, a modification or EXPLAIN. Only with {@code mayDistribute} do operators leave
    * the gateway.
    */
   StatementPlan planStatement(BoundStatement statement, boolean mayDistribute) {
-    BoundStatement.Action action = statement.action();
+    StatementPlan joined = planAction(statement.action(), statement, mayDistribute);
+    if (statement.nestedAction() == null
+        || (!joined.getRank().isShort()
+            && PlannerOptions.parse(evaluation.getSettings()).isForced())) {
+      return joined;
+    }
+    StatementPlan nested = planAction(statement.nestedAction(), statement, false);
+    return nested.getRank().isBetterThan(joined.getRank()) ? nested : joined;
+  }
+
+  private StatementPlan planAction(
+      BoundStatement.Action form, BoundStatement statement, boolean mayDistribute) {
+    BoundStatement.Action action = form;
     StatementPlan.Output output = StatementPlan.Output.ROWS;
     if (action instanceof BoundStatement.Explain(var target, var analyze)) {
       action = target;
@@ -105,6 +125,7 @@ record StatementPlanner(
         output,
         false,
         evaluation,
+        parameterClass,
         new QueryOutput(List.of(), false, fallback));
   }
 
@@ -117,7 +138,8 @@ record StatementPlanner(
     boolean followsSettings = isCursor && steps == null && output == StatementPlan.Output.ROWS;
     FetchProjection projection = followsSettings ? FetchProjection.extractFrom(query.plan()) : null;
     LogicalPlan logical = projection == null ? query.plan() : projection.input();
-    PhysicalPlan physical = PhysicalPlanner.plan(logical, environment, mayDistribute, evaluation);
+    PhysicalPlan physical =
+        PhysicalPlanner.plan(logical, environment, mayDistribute, evaluation, parameterClass);
 
     boolean isRepeatable =
         LogicalPlans.isRepeatable(query.plan())
@@ -132,18 +154,34 @@ record StatementPlanner(
                     .anyMatch(Expressions::readsSettings),
             fallback);
     return new StatementPlan(
-        environment, physical, null, null, steps, effects, output, isRepeatable, evaluation, rows);
+        environment,
+        physical,
+        null,
+        null,
+        steps,
+        effects,
+        output,
+        isRepeatable,
+        evaluation,
+        parameterClass,
+        rows);
   }
 
   /** Returns a plan with the whole result of a query, or with the source of a modification. */
   private PlanNode planFallback(BoundStatement.Action action) {
-    return new StatementPlanner(environment, evaluation, effects, false)
+    // Without values, the plan is right for all.
+    return new StatementPlanner(
+            environment,
+            evaluation.withParameters(Rows.EMPTY),
+            effects,
+            false,
+            new ParameterClass())
         .planStep(action, false)
         .getPhysicalPlan()
         .root();
   }
 
   private PhysicalPlan planAtGateway(LogicalPlan plan) {
-    return PhysicalPlanner.plan(plan, environment, false, evaluation);
+    return PhysicalPlanner.plan(plan, environment, false, evaluation, parameterClass);
   }
 }

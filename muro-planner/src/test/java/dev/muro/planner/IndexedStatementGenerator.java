@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * placeholder such as {@code {account}} for each value, so it can run with literals or parameters.
  */
 final class IndexedStatementGenerator {
-  /** Account 1 has a fifth of the postings, and one posting in 3,000 has failed. */
+  /** Account 1 has a fifth of the postings. One in 3,000 has failed, and every second has legs. */
   static final String SCHEMA =
       """
       CREATE TABLE customers (id bigint PRIMARY KEY, email text NOT NULL UNIQUE, referrer_id bigint, score bigint NOT NULL);
@@ -32,6 +32,8 @@ final class IndexedStatementGenerator {
       CREATE INDEX ON postings (booked_at);
       CREATE INDEX ON postings (settled_at DESC);
       CREATE INDEX ON postings (status);
+      CREATE INDEX ON postings (score, booked_at) WHERE status = 'failed';
+      CREATE INDEX ON customers (email) WHERE score = 1;
       CREATE TABLE legs (posting_id bigint REFERENCES postings, number bigint, score bigint NOT NULL,
         PRIMARY KEY (posting_id, number));
       CREATE TABLE notes (posting_id bigint, number bigint, line bigint, score bigint NOT NULL,
@@ -42,8 +44,8 @@ final class IndexedStatementGenerator {
       INSERT INTO postings SELECT n, CASE WHEN n % 5 = 0 THEN 1 ELSE 1 + n * 31 % 3999 END, 1 + n * 17 % 4000, n / 2,
         CASE WHEN n % 2500 <> 0 THEN n + 5 END, CASE WHEN n % 3000 = 7 THEN 'failed' ELSE 'booked' END, n % 10
         FROM generate_series(1, 15000) n;
-      INSERT INTO legs SELECT 1 + n / 2, n % 2, n % 10 FROM generate_series(0, 11999) n;
-      INSERT INTO notes SELECT 1 + n / 2, n % 2, n % 3, n % 10 FROM generate_series(0, 11999) n;
+      INSERT INTO legs SELECT 2 + n / 2 * 2, n % 2, n % 10 FROM generate_series(0, 14999) n;
+      INSERT INTO notes SELECT 2 + n / 2 * 2, n % 2, n % 3, n % 10 FROM generate_series(0, 14999) n;
       INSERT INTO lines SELECT n / 4, n % 4, n % 10 FROM generate_series(0, 11999) n""";
 
   /** The tables by their primary keys. */
@@ -123,13 +125,59 @@ final class IndexedStatementGenerator {
           "SELECT * FROM notes WHERE posting_id < {posting} ORDER BY posting_id DESC, number DESC, line DESC LIMIT 5",
           "SELECT * FROM lines WHERE journal_id IN ({customer}, {customer}) ORDER BY journal_id DESC, number DESC LIMIT 5",
           "SELECT id FROM postings WHERE settled_at IS NULL ORDER BY id LIMIT 3",
-          "SELECT t.id FROM accounts t WHERE t.id IN (1, {account}) AND EXISTS (SELECT FROM postings p WHERE p.account_id = t.id)");
+          "SELECT t.id FROM accounts t WHERE t.id IN (1, {account}) AND EXISTS (SELECT FROM postings p WHERE p.account_id = t.id)",
+          "SELECT t.id FROM accounts t WHERE (<accounts>) AND NOT EXISTS (SELECT FROM postings p WHERE p.id = 4 * t.id OR p.payee_id = t.id)",
+          "SELECT max(id), min(id) FROM postings",
+          "SELECT max(booked_at) - min(booked_at), max(settled_at) FROM postings",
+          "SELECT max(booked_at) FROM postings WHERE account_id = {anyAccount}",
+          "SELECT min(settled_at), max(settled_at) FROM postings WHERE settled_at < {posting}",
+          "SELECT min(posting_id), max(posting_id) FROM legs WHERE posting_id < {posting}",
+          "SELECT coalesce(max(number), 0) + 1 FROM lines WHERE journal_id = {customer}",
+          "SELECT * FROM postings WHERE id = (SELECT max(id) FROM postings)",
+          "SELECT sum(score) FROM postings WHERE account_id = (SELECT id FROM accounts WHERE iban = {iban})",
+          "SELECT max(booked_at) FROM postings WHERE account_id = (SELECT id FROM accounts WHERE id = {anyAccount})",
+          "SELECT id FROM postings WHERE id > (SELECT id FROM accounts WHERE iban = {iban}) ORDER BY id LIMIT 5",
+          "SELECT id FROM postings WHERE payee_id = ANY (ARRAY(SELECT t.id FROM accounts t WHERE t.customer_id = {customer}))",
+          "UPDATE postings SET score = 9 - score WHERE payee_id = (SELECT id FROM accounts WHERE iban = {iban}) RETURNING id",
+          "SELECT * FROM accounts WHERE id = (SELECT payee_id FROM postings WHERE id = {posting}) FOR UPDATE",
+          "SELECT t.id, (SELECT sum(score) FROM postings p WHERE p.account_id = t.id) FROM accounts t WHERE <accounts>",
+          "SELECT t.id, (SELECT max(booked_at) FROM postings p WHERE p.account_id = t.id) FROM accounts t WHERE t.id IN (1, {account})",
+          "SELECT t.id, (SELECT booked_at FROM postings p WHERE p.account_id = t.id ORDER BY booked_at DESC LIMIT 1) FROM accounts t WHERE t.id = {anyAccount}",
+          "SELECT t.id, EXISTS (SELECT FROM postings p WHERE p.payee_id = t.id AND p.score > 4) FROM accounts t WHERE <accounts>",
+          "SELECT t.id FROM customers t WHERE (<customers>) AND 1 < (SELECT count(*) FROM accounts a WHERE a.customer_id = t.id)",
+          "SELECT t.id FROM customers t WHERE (<customers>) AND EXISTS (SELECT FROM accounts a JOIN postings p ON p.payee_id = a.id WHERE a.customer_id = t.id)",
+          "SELECT t.id, t.score IN (SELECT p.score FROM postings p WHERE p.payee_id = t.id) FROM accounts t WHERE <accounts>",
+          "SELECT t.id, (SELECT count(*) FROM postings p WHERE p.payee_id = t.id) FROM accounts t ORDER BY t.id DESC LIMIT 5",
+          "UPDATE accounts t SET score = (SELECT count(*) FROM postings p WHERE p.payee_id = t.id) WHERE <accounts> RETURNING *",
+          "SELECT t.id, (t.referrer_id, t.score) IN (SELECT nullif(id, 8), nullif(score, 3) FROM accounts WHERE id < 30) FROM customers t WHERE t.id < 9 OR t.referrer_id IS NULL",
+          "SELECT p.id, a.iban FROM postings p JOIN accounts a ON a.id = p.account_id ORDER BY p.id DESC LIMIT 20",
+          "SELECT p.id, c.email FROM customers c JOIN accounts a ON a.customer_id = c.id JOIN postings p ON p.payee_id = a.id WHERE p.id > {posting} AND c.score <> {number} ORDER BY p.id LIMIT 10",
+          "SELECT a.id, p.id FROM accounts a LEFT JOIN postings p ON p.payee_id = a.id AND p.score < 5 WHERE a.id > {account} ORDER BY a.id, p.id LIMIT 10",
+          "SELECT p.id FROM postings p JOIN accounts a ON a.id = p.payee_id WHERE a.customer_id = {customer} ORDER BY p.id LIMIT 10",
+          "SELECT c.id FROM customers c WHERE NOT EXISTS (SELECT FROM accounts a WHERE a.customer_id = c.id AND a.score < 5) ORDER BY c.id LIMIT 10",
+          "SELECT count(*) FROM (SELECT FROM postings p JOIN accounts a ON a.id = p.payee_id LIMIT 10) page",
+          "SELECT booked_at, score, id FROM postings WHERE booked_at < {time} ORDER BY booked_at DESC, score, id LIMIT 9",
+          "SELECT payee_id, count(*) FROM postings GROUP BY payee_id ORDER BY payee_id LIMIT 5 OFFSET 2",
+          "SELECT DISTINCT journal_id FROM lines WHERE journal_id > {customer} ORDER BY journal_id LIMIT 5",
+          "SELECT id, sum(score) OVER (ORDER BY id), lag(score) OVER (ORDER BY id) FROM postings ORDER BY id LIMIT 20",
+          "SELECT journal_id, count(*) OVER (PARTITION BY journal_id) FROM lines ORDER BY journal_id LIMIT 6",
+          "SELECT id FROM postings WHERE id > {posting} UNION ALL SELECT id FROM accounts WHERE id > {same} ORDER BY id LIMIT 6",
+          "SELECT id FROM customers WHERE score = {number} AND email > {email} ORDER BY email LIMIT 20",
+          "SELECT id FROM postings WHERE status = {status} AND score = 7 ORDER BY booked_at, id LIMIT 2",
+          "SELECT id FROM postings WHERE status = {status} ORDER BY booked_at, id LIMIT 20",
+          "SELECT id FROM postings WHERE {optionalAccount} IS NULL OR account_id = {same} ORDER BY id DESC LIMIT 20",
+          "SELECT id FROM postings WHERE {optionalAccount} IS NULL OR id > {same} ORDER BY id LIMIT 3",
+          "SELECT id FROM postings WHERE payee_id = coalesce({optionalAccount}, payee_id) ORDER BY id LIMIT 5",
+          "SELECT id FROM postings WHERE CASE WHEN {optionalAccount} IS NULL THEN id < 9 ELSE payee_id = {same} END",
+          "SELECT id FROM postings WHERE booked_at BETWEEN {time} AND {near} ORDER BY id LIMIT 20",
+          "SELECT id FROM postings WHERE account_id = {anyAccount} ORDER BY id DESC LIMIT 20",
+          "SELECT count(*) FROM postings WHERE id IN (" + "{posting}, ".repeat(600) + "0)");
 
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\w+)}");
   private static final Pattern CONDITION = Pattern.compile("<([a-z]+)>");
 
   private final Random random;
-  private long previousValue;
+  private Long previousValue;
 
   IndexedStatementGenerator(Random random) {
     this.random = random;
@@ -194,11 +242,13 @@ final class IndexedStatementGenerator {
       case "status" -> pickElement(List.of("failed", "booked", "absent"));
       case "near" -> previousValue + random.nextInt(6);
       case "same" -> previousValue;
+      case "optionalAccount" ->
+          previousValue = random.nextInt(3) == 0 ? null : random.nextLong(2, 4100);
       case "number" -> random.nextLong(3);
       case "anyAccount" -> random.nextBoolean() ? 1L : drawValue("account");
       case "account" -> previousValue = random.nextLong(2, 4100);
       case "customer" -> previousValue = random.nextLong(2, 3100);
-      case "posting" -> previousValue = random.nextLong(6100);
+      case "posting" -> previousValue = random.nextLong(15100);
       case "time" -> previousValue = random.nextLong(7600);
       case "lateTime" -> previousValue = random.nextLong(7480, 7510);
       default -> throw new IllegalArgumentException("unknown placeholder " + kind);

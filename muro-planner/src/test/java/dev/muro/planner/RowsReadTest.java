@@ -71,23 +71,27 @@ class RowsReadTest {
         IndexedStatementGenerator.fillPlaceholders(
             text, (index, type) -> "$" + (index + 1) + "::" + type);
     for (boolean isInWriter : List.of(false, true)) {
-      StatementPlan cachedPlan = null;
+      PlanCache plans = new PlanCache();
       for (int execution = 0; execution < 3; execution++) {
         List<Object> values = generator.drawValues(text);
         boolean hasLiterals = execution == 0;
         String sql = hasLiterals ? insertLiterals(text, values) : prepared;
         Object[] parameters = hasLiterals ? new Object[0] : values.toArray();
         EvaluationContext evaluation = cluster.evaluation.withParameters(parameters);
-        if (execution < 2 || !cluster.getGateway().isCurrent(cachedPlan, evaluation)) {
-          cachedPlan =
+        StatementPlan plan = hasLiterals ? null : plans.findPlan(cluster.getGateway(), evaluation);
+        if (plan == null) {
+          plan =
               cluster
                   .getGateway()
                   .plan(cluster.bind(sql), cluster.getCatalog(), isInWriter, evaluation);
         }
+        if (!hasLiterals) {
+          plans.addPlan(plan, evaluation);
+        }
         compareOutcomes(
             sql + " with " + values,
-            cachedPlan,
-            runOnMuro(cluster, cachedPlan, isInWriter, evaluation),
+            plan,
+            runOnMuro(cluster, plan, isInWriter, evaluation),
             runOnPostgres(postgres, insertLiterals(text, values)));
       }
     }

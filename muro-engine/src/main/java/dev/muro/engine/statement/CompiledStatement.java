@@ -21,6 +21,7 @@ import dev.muro.engine.EngineServices;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.planner.PlanCache;
 import dev.muro.planner.StatementPlan;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.schema.store.StoredCatalog;
@@ -48,7 +49,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,8 @@ public final class CompiledStatement implements PreparedStatement {
   private final boolean hasUnfencedObjects;
 
   /** For a snapshot and for a read-write transaction, and then the same for a cursor. */
-  private final AtomicReferenceArray<@Nullable StatementPlan> plans = new AtomicReferenceArray<>(4);
+  private final PlanCache[] plans =
+      Stream.generate(PlanCache::new).limit(4).toArray(PlanCache[]::new);
 
   private volatile @Nullable CompiledStatement cursorForm;
   private volatile StatementRegistry.@Nullable Entry statistics;
@@ -449,15 +450,18 @@ public final class CompiledStatement implements PreparedStatement {
     return true;
   }
 
-  /** Returns the plan, which is made again after the layout, statistics or settings change. */
+  /**
+   * Returns a plan for the parameters, which is made again after the layout, statistics or settings
+   * change.
+   */
   public StatementPlan getPlan(boolean inReadWriteTransaction, EvaluationContext evaluation) {
     int planIndex = (inReadWriteTransaction ? 1 : 0) + (FetchMode.isCursor(evaluation) ? 2 : 0);
-    StatementPlan plan = plans.get(planIndex);
-    if (plan == null || !services.queries().isCurrent(plan, evaluation)) {
+    StatementPlan plan = plans[planIndex].findPlan(services.queries(), evaluation);
+    if (plan == null) {
       plan = services.queries().plan(bound, schema.catalog(), inReadWriteTransaction, evaluation);
       getStatistics().recordPlan(source.text(), bound.parameterTypes(), plan);
       getStatistics().recordFirstExecution(source.text(), bound.parameterTypes(), evaluation);
-      plans.set(planIndex, plan);
+      plans[planIndex].addPlan(plan, evaluation);
     }
     return plan;
   }

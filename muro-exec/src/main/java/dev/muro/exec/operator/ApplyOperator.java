@@ -24,7 +24,12 @@ final class ApplyOperator implements Operator {
   private @Nullable Object[] row = Rows.EMPTY;
   private @Nullable RowIterator matches;
   private boolean hasMatch;
+  private boolean hasBatchRows;
   private int batchRunCount;
+
+  /** Doubles with each batch, up to {@link #MAX_RUNS_PER_BATCH}. */
+  private int maxRunCount = 1;
+
   private @Nullable MuroException failure;
 
   private ApplyOperator(
@@ -64,6 +69,7 @@ final class ApplyOperator implements Operator {
   public @Nullable RowBatch nextBatch() {
     RowFailures.throwIfPresent(failure);
     batchRunCount = 0;
+    hasBatchRows = false;
     RowBatch batch = Rows.fillBatch(this::computeRowBeforeFailure);
     if (batch == null) {
       RowFailures.throwIfPresent(failure);
@@ -72,6 +78,14 @@ final class ApplyOperator implements Operator {
   }
 
   private @Nullable Object @Nullable [] computeRowBeforeFailure() {
+    // A LIMIT above may need no further batch of this run. A single row needs the run's end.
+    if (hasBatchRows
+        && node.kind() != JoinKind.SINGLE
+        && matches != null
+        && !matches.hasBufferedRow()) {
+      return null;
+    }
+    hasBatchRows = true;
     try {
       return computeNextRow();
     } catch (MuroException error) {
@@ -84,11 +98,13 @@ final class ApplyOperator implements Operator {
   }
 
   private @Nullable RowBatch finishBatch(@Nullable RowBatch batch) {
-    return (batch == null && batchRunCount == MAX_RUNS_PER_BATCH) ? new RowBatch() : batch;
+    boolean mayHaveFurtherRows = batchRunCount == maxRunCount;
+    maxRunCount = Math.min(MAX_RUNS_PER_BATCH, 2 * maxRunCount);
+    return (batch == null && mayHaveFurtherRows) ? new RowBatch() : batch;
   }
 
   private @Nullable Object @Nullable [] computeNextRow() {
-    while (matches != null || (batchRunCount < MAX_RUNS_PER_BATCH && input.hasRow())) {
+    while (matches != null || (batchRunCount < maxRunCount && input.hasRow())) {
       if (matches == null) {
         matches = startRun();
       }

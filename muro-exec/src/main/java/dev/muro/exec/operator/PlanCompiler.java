@@ -168,6 +168,8 @@ public final class PlanCompiler {
       case PlanNode.SharedScan node -> SharedRows.compileScan(node);
       case PlanNode.Sort node -> compileSort(node);
       case PlanNode.Limit node -> compileLimit(node);
+      case PlanNode.PrefixLimit node ->
+          PrefixLimitOperator.compile(node, compileCounted(node.input()));
       case PlanNode.UnionAll node -> compileUnion(node);
       case PlanNode.KeyFilterBuild node -> {
         OperatorFactory input = compileCounted(node.input());

@@ -34,6 +34,7 @@ public sealed interface PlanNode {
       case Aggregate node -> List.of(node.input());
       case Sort node -> List.of(node.input());
       case Limit node -> List.of(node.input());
+      case PrefixLimit node -> List.of(node.input());
       case Unnest node -> List.of(node.input());
       case Window node -> List.of(node.input());
       case Apply node -> List.of(node.input(), node.subplan());
@@ -218,4 +219,13 @@ public sealed interface PlanNode {
    * join above it decides the matches, so it may pass any other row too.
    */
   record KeyFilterProbe(PlanNode input, int filterId, List<Expression> keys) implements PlanNode {}
+
+  /**
+   * Outputs the first groups of an input that is ordered by {@code keys}, each completely, until
+   * they reach {@code limit}. A sort, aggregation or window above it then reads no further rows.
+   *
+   * @param countsGroups whether {@code limit} counts groups, or else rows
+   */
+  record PrefixLimit(PlanNode input, List<OrderKey> keys, RowLimit limit, boolean countsGroups)
+      implements PlanNode {}
 }

@@ -117,20 +117,26 @@ record ProgramCompiler(Catalog catalog) {
     if (probe == null
         || build == null
         || !isCheap(specification.residual())
-        || !join.furtherLookups().isEmpty()
-        || join.expectedRows() != null) {
+        || !join.furtherLookups().isEmpty()) {
       return null;
     }
     JoinMatcher.Factory matcher = new JoinMatcher.Factory(specification);
     return new Compiled(
-        (execution, evaluation, _) -> {
+        (execution, evaluation, rowLimit) -> {
+          long probeLimit = join.expectedRows() == null ? Long.MAX_VALUE : rowLimit;
           List<@Nullable Object[]> rows =
-              probe.step().computeRows(execution, evaluation, Long.MAX_VALUE);
-          return rows == null
-              ? null
-              : build
+              probe.step().computeRows(execution, evaluation, probeLimit);
+          if (rows == null) {
+            return null;
+          }
+          List<@Nullable Object[]> pairs =
+              build
                   .lookup()
                   .joinRows(rows, new JoinMatcher(matcher, evaluation), execution, evaluation);
+          // With too few pairs, further probe rows could have the others.
+          return pairs != null && pairs.size() < probeLimit && rows.size() >= probeLimit
+              ? null
+              : pairs;
         },
         specification.outputColumns().stream()
             .map(

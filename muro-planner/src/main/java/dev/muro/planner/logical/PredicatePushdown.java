@@ -15,11 +15,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Moves predicates towards the tables and merges adjacent inner joins. */
-final class PredicatePushdown {
+public final class PredicatePushdown {
   private PredicatePushdown() {}
 
   /** Returns a relation with the rows of {@code relation} that satisfy {@code conjuncts}. */
-  static Relation pushDown(Relation relation, List<Expression> conjuncts) {
+  public static Relation pushDown(Relation relation, List<Expression> conjuncts) {
     // Moving a volatile predicate would change how often it is evaluated.
     List<Expression> remaining = new ArrayList<>(conjuncts);
     List<Expression> movable = extract(remaining, conjunct -> !Expressions.isVolatile(conjunct));

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,19 +32,26 @@ public final class RelationBuilder {
   private static final double DEFAULT_ROW_COUNT = 1000;
 
   private final Variables variables;
+  private final UnaryOperator<Expression> conditionFolder;
 
   /** The occurrences of each {@link LogicalPlan.Shared} node, by parameter index. */
   private final Map<Integer, Integer> referenceCounts = new HashMap<>();
 
   private @Nullable SharingScope scope;
 
-  private RelationBuilder(Variables variables) {
+  private RelationBuilder(Variables variables, UnaryOperator<Expression> conditionFolder) {
     this.variables = variables;
+    this.conditionFolder = conditionFolder;
   }
 
-  /** Converts {@code plan} and pushes its predicates down. Adds to {@code variables}. */
-  public static Projection build(LogicalPlan plan, Variables variables) {
-    RelationBuilder builder = new RelationBuilder(variables);
+  /**
+   * Converts {@code plan} and pushes its predicates down. Adds to {@code variables}.
+   *
+   * @param conditionFolder simplifies the condition of each filter and join
+   */
+  public static Projection build(
+      LogicalPlan plan, Variables variables, UnaryOperator<Expression> conditionFolder) {
+    RelationBuilder builder = new RelationBuilder(variables, conditionFolder);
     builder.countReferences(plan);
     return builder.convertScope(plan, List.of());
   }
@@ -316,8 +324,8 @@ public final class RelationBuilder {
     return NullFolding.foldNulls(Expressions.remapColumns(expression, inputs::get));
   }
 
-  private static List<Expression> toConjuncts(Expression condition, List<Integer> inputs) {
-    return Expressions.splitConjuncts(toVariables(condition, inputs));
+  private List<Expression> toConjuncts(Expression condition, List<Integer> inputs) {
+    return Expressions.splitConjuncts(conditionFolder.apply(toVariables(condition, inputs)));
   }
 
   private static Expression foldLimit(@Nullable Expression expression) {

@@ -81,7 +81,7 @@ final class AccessPlanner {
     }
     if (search.mode == Search.Mode.DISTRIBUTED) {
       Candidate scan = planRangeScan(table, required, rows);
-      search.addToBaseline(scan, required);
+      search.addToBaseline(table, scan, required);
       candidates.add(scan);
     }
     return search.prune(candidates);
@@ -106,15 +106,7 @@ final class AccessPlanner {
                     planSeek(
                         table, finder, seek, required, goal, rows.limit(seek.rowCount()), false))
             .toList();
-    return new Candidate(
-        () -> new PlanNode.UnionAll(inputs.stream().map(Candidate::createNode).toList()),
-        inputs,
-        inputs.getFirst().variables(),
-        rows,
-        Price.ZERO.then(
-            inputs.stream().map(input -> input.price().cost()).reduce(Cost.ZERO, Cost::then)),
-        search.atGateway,
-        () -> "Union All");
+    return search.concatenate(inputs, inputs.getFirst().variables()).withRows(rows);
   }
 
   static TableRead createRead(
@@ -268,7 +260,7 @@ final class AccessPlanner {
     double readRows = seek.rowCount() * finder.getGrowthFactor(match);
     boolean stopsEarly = goal.hasLimit() && (isOrdered || goal.order().isEmpty());
     if (stopsEarly) {
-      readRows = Math.min(readRows, goal.estimateRowCount() / selectivity);
+      readRows = Math.min(readRows, goal.rowCount() / selectivity);
     }
 
     boolean reverse = isOrdered && !match.providesOrder(table, goal.order(), false);
@@ -295,9 +287,7 @@ final class AccessPlanner {
                 readRows,
                 0,
                 Variables.addReferences(required, filter))),
-        isOrdered
-            ? Distribution.of(Distribution.Kind.ORDERED_GATEWAY, gateway, List.of())
-            : search.atGateway,
+        isOrdered ? search.orderedAtGateway : search.atGateway,
         () ->
             (match.getConditions().isEmpty() ? "Scan " : "Index Seek ")
                 + describeAccess(table, match, filter)

@@ -2,6 +2,7 @@ package dev.muro.planner.physical;
 
 import dev.muro.common.Invariants;
 import dev.muro.cost.Cost;
+import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -43,12 +44,28 @@ record Candidate(
     return Expressions.remapColumns(expression, variable -> findColumn(variable, variables));
   }
 
+  /** Returns {@code keys} with each variable replaced by its output column. */
+  List<OrderKey> resolveKeys(List<OrderKey> keys) {
+    return keys.stream()
+        .map(key -> new OrderKey(getColumn(key.columnIndex()), key.descending(), key.nullsFirst()))
+        .toList();
+  }
+
   int getColumn(int variable) {
     return findColumn(variable, variables);
   }
 
   boolean isDistributed() {
     return distribution.isDistributed();
+  }
+
+  /** Returns whether its rows are in the order of the goal that it was planned for. */
+  boolean isOrdered() {
+    return distribution.kind() == Distribution.Kind.ORDERED_GATEWAY;
+  }
+
+  Candidate withRows(Cardinality newRows) {
+    return new Candidate(nodeFactory, inputs, variables, newRows, price, distribution, description);
   }
 
   int getTaskCount() {

@@ -61,13 +61,25 @@ final class Estimator {
   /** The number of values to which a predicate of their table restricts variables. */
   private final Map<Integer, Double> valueLimits = new HashMap<>();
 
+  private final ParameterFeatures features;
+  private final boolean bindsAllParameters;
   private boolean usesParameters;
 
-  /** Creates an estimator for the parameters of {@code evaluation}; if it is null, for any. */
-  Estimator(Variables variables, ColumnEstimator columns, @Nullable EvaluationContext evaluation) {
+  /**
+   * Creates an estimator for the parameters of {@code evaluation}; if it is null, for any. Without
+   * {@code bindsAllParameters} it uses only those that {@code features} cover.
+   */
+  Estimator(
+      Variables variables,
+      ColumnEstimator columns,
+      ParameterFeatures features,
+      @Nullable EvaluationContext evaluation,
+      boolean bindsAllParameters) {
     this.variables = variables;
     this.columns = columns;
+    this.features = features;
     this.evaluation = evaluation;
+    this.bindsAllParameters = bindsAllParameters;
   }
 
   /** Returns whether an estimate so far depends on the value of a parameter. */
@@ -77,6 +89,10 @@ final class Estimator {
 
   TableStatistics getStatistics(TableDescriptor table) {
     return columns.getStatistics(table);
+  }
+
+  boolean isKeyColumn(int variable) {
+    return columns.isKeyColumn(variable);
   }
 
   double getRowCount(TableDescriptor table) {
@@ -114,7 +130,9 @@ final class Estimator {
     return SliceRange.pruneSlices(
         table.layout(),
         filter,
-        evaluation != null && evaluation.getParameterCount() > 0 ? evaluation : null);
+        bindsAllParameters && evaluation != null && evaluation.getParameterCount() > 0
+            ? evaluation
+            : null);
   }
 
   /** Estimates the share of the rows of {@code table} that {@code slices} hold. */
@@ -135,6 +153,9 @@ final class Estimator {
 
   /** Estimates the rows that satisfy the predicates of {@code table}. */
   Cardinality estimateTable(Relation.Table table) {
+    if (evaluation == null) {
+      features.addConjuncts(table, table.predicates());
+    }
     for (Expression predicate : table.predicates()) {
       ColumnCondition condition = ColumnCondition.match(predicate, table, new BitSet());
       if (condition != null && condition.isKeyList()) {
@@ -341,8 +362,16 @@ final class Estimator {
                     || (node instanceof Expression.Parameter(int index, _) && index < 0));
   }
 
-  private Expression bindParameters(Expression conjunct) {
+  /** Returns the LIMIT or OFFSET {@code count} with the values of its known parameters. */
+  Expression bindLimit(Expression count) {
     if (evaluation == null) {
+      features.addLimit(count);
+    }
+    return bindParameters(count);
+  }
+
+  private Expression bindParameters(Expression conjunct) {
+    if (evaluation == null || !(bindsAllParameters || features.covers(conjunct))) {
       return conjunct;
     }
     boolean readsParameter = ColumnEstimator.readsParameter(conjunct);

@@ -2,8 +2,7 @@ package dev.muro.planner.physical;
 
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.RowLimit;
-import dev.muro.types.expr.Expression;
-import dev.muro.types.expr.Expression.Constant;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -11,34 +10,41 @@ import java.util.List;
  * and read only {@code limit}. The column index of an order key is a variable.
  *
  * @param isEstimate whether the consumer may read beyond {@code limit}
+ * @param rowCount the estimate of how many rows the consumer reads
  */
-record Goal(List<OrderKey> order, RowLimit limit, boolean isEstimate) {
-  static final Goal NONE = new Goal(List.of(), RowLimit.NONE);
+record Goal(List<OrderKey> order, RowLimit limit, boolean isEstimate, double rowCount) {
+  static final Goal NONE = new Goal(List.of(), RowLimit.NONE, false, Double.MAX_VALUE);
 
-  /** The value assumed for a LIMIT or OFFSET that is a parameter. */
-  private static final double DEFAULT_ROW_COUNT = 100;
-
-  Goal(List<OrderKey> order, RowLimit limit) {
-    this(order, limit, false);
+  Goal withOrder(List<OrderKey> newOrder) {
+    return new Goal(newOrder, limit, isEstimate, rowCount);
   }
 
-  Goal toEstimate() {
-    return new Goal(order, limit, true);
+  /** Returns the goal of an input that has {@code factor} rows for each row of this relation. */
+  Goal scaleEstimate(double factor) {
+    return hasLimit() ? new Goal(order, limit, true, rowCount * Math.max(1, factor)) : NONE;
   }
 
   boolean hasLimit() {
     return !limit.count().equals(RowLimit.ABSENT);
   }
 
-  /** Estimates how many rows the consumer reads. */
-  double estimateRowCount() {
-    return hasLimit() ? estimate(limit.count()) + estimate(limit.offset()) : Double.MAX_VALUE;
+  /** Returns whether the rows beyond {@code limit} may be dropped. */
+  boolean hasExactLimit() {
+    return hasLimit() && !isEstimate;
   }
 
-  private static double estimate(Expression expression) {
-    if (expression instanceof Constant constant) {
-      return constant.getValue() instanceof Long value ? Math.max(0, value.doubleValue()) : 0;
-    }
-    return DEFAULT_ROW_COUNT;
+  /** Returns whether rows in the order of {@code keys} are in {@code order}. */
+  boolean isOrderedBy(List<OrderKey> keys) {
+    return keys.size() >= order.size() && keys.subList(0, order.size()).equals(order);
+  }
+
+  /** Returns whether {@code order} reads only {@code variables}. */
+  boolean isOrderWithin(BitSet variables) {
+    return order.stream().allMatch(key -> variables.get(key.columnIndex()));
+  }
+
+  /** Returns whether the consumer can stop reading {@code candidate} at the limit. */
+  boolean stopsEarly(Candidate candidate) {
+    return hasLimit() && (order.isEmpty() ? !candidate.isDistributed() : candidate.isOrdered());
   }
 }

@@ -15,6 +15,8 @@ import java.util.function.Supplier;
  * @param statistics those that the plan was made for, by table identifier
  * @param usesParameters whether it was chosen for the values of its parameters
  * @param accesses what it reads, and where
+ * @param isRobust whether it reads few rows whatever the values and their distribution are
+ * @param scannedBytes see {@link PlanRank}
  */
 public record PhysicalPlan(
     PlanNode root,
@@ -22,7 +24,9 @@ public record PhysicalPlan(
     boolean isShort,
     Map<Integer, TableStatistics> statistics,
     boolean usesParameters,
-    List<TableAccess> accesses) {
+    List<TableAccess> accesses,
+    boolean isRobust,
+    double scannedBytes) {
   /**
    * What is expected of one plan node.
    *
@@ -35,6 +39,10 @@ public record PhysicalPlan(
   /** Returns the estimated cost of one execution. */
   public Cost getCost() {
     return operators.getFirst().cost();
+  }
+
+  public PlanRank getRank() {
+    return new PlanRank(isShort, getCost(), scannedBytes);
   }
 
   /** Returns whether any part runs as a task of its own. */

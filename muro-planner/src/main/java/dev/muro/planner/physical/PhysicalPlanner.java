@@ -6,13 +6,16 @@ import dev.muro.common.SharedCarrier;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.IndexAccess;
+import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.exec.plan.RowLimit;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.planner.logical.Projection;
 import dev.muro.planner.logical.RelationBuilder;
 import dev.muro.planner.logical.Variables;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expression.Constant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,7 +28,7 @@ import java.util.function.DoubleFunction;
 /** Turns a logical plan into the cheapest physical plan that it finds. Does no I/O. */
 public final class PhysicalPlanner {
   /**
-   * The most core time of a short plan: about 500 seeks. A plan of a table scan exceeds it, since
+   * The most core time of a short plan: about 2,000 seeks. A plan of a table scan exceeds it, since
    * the first search prices every table as large.
    */
   private static final double MAX_SHORT_CPU_SECONDS = 0.02;
@@ -39,10 +42,11 @@ public final class PhysicalPlanner {
   private final Variables variables = new Variables();
   private final Projection query;
   private final ColumnEstimator columns;
+  private final ParameterFolder folder;
+  private final ParameterFeatures features;
   private final Estimator genericEstimator;
   private final Pricer pricer;
 
-  /** The best candidate of one search. */
   private static final long STAGE_HEAP_BYTES = 3 << 20;
 
   private static final int MIN_STAGE_LIMIT = 32;
@@ -50,52 +54,116 @@ public final class PhysicalPlanner {
   /** A node runs at most this many tasks. */
   private static final int MAX_STAGE_LIMIT = 128;
 
+  /** The best candidate of one search. */
   private record Result(Search search, Candidate candidate) {
     double computeScore() {
       return search.computeScore(candidate);
     }
   }
 
-  private PhysicalPlanner(LogicalPlan plan, PlanningEnvironment environment) {
+  private PhysicalPlanner(
+      LogicalPlan plan, PlanningEnvironment environment, ParameterFolder folder) {
     this.environment = environment;
-    this.query = RelationBuilder.build(plan, variables);
+    this.folder = folder;
+    this.query = RelationBuilder.build(plan, variables, folder::foldCondition);
     this.columns = new ColumnEstimator(environment, variables);
-    this.genericEstimator = new Estimator(variables, columns, null);
+    this.features = new ParameterFeatures(columns);
+    this.genericEstimator = new Estimator(variables, columns, features, null, false);
     this.pricer = new Pricer(environment, new DataLocator(environment, genericEstimator));
   }
 
   /**
    * Searches first for a short plan under the transactional objective, so that latency-critical
-   * statements neither pay for the full search nor depend on statistics, parameters or settings.
-   * Any other plan is chosen for the parameters and settings of {@code evaluation}, and is correct
-   * for all.
+   * statements neither pay for the full search nor depend on the layout or settings. Any other plan
+   * is chosen for the parameters and settings of {@code evaluation}.
+   *
+   * @param parameterClass is restricted to the values that may use the plan
    */
   public static PhysicalPlan plan(
       LogicalPlan plan,
       PlanningEnvironment environment,
       boolean mayDistribute,
-      EvaluationContext evaluation) {
-    PhysicalPlanner planner = new PhysicalPlanner(plan, environment);
-    Result shortPlan =
-        planner.runSearch(
-            new Search.Variant(
-                Search.Mode.SHORT,
-                DEFAULT_OPTIONS,
-                CopyPreference.LEADER,
-                Double.POSITIVE_INFINITY),
-            planner.genericEstimator);
-    boolean isShort = shortPlan.candidate().price().cost().cpuSeconds() <= MAX_SHORT_CPU_SECONDS;
+      EvaluationContext evaluation,
+      ParameterClass parameterClass) {
+    PhysicalPlanner planner =
+        new PhysicalPlanner(plan, environment, new ParameterFolder(evaluation, parameterClass));
+    PhysicalPlan shortPlan = planner.planShort(evaluation, parameterClass);
     PhysicalPlan chosen =
-        planner.createPlan(
-            isShort ? shortPlan : planner.searchAnalytic(mayDistribute, evaluation), isShort);
+        shortPlan.isShort() ? shortPlan : planner.planAnalytic(mayDistribute, evaluation);
     // All stages run at once, whereas the gateway reads one input after the other.
     long maxStageCount =
         Math.clamp(environment.memoryBytes() / STAGE_HEAP_BYTES, MIN_STAGE_LIMIT, MAX_STAGE_LIMIT);
     return mayDistribute
             && (chosen.countExchanges() > maxStageCount
                 || scansUnreachableRows(chosen, environment))
-        ? plan(plan, environment, false, evaluation)
+        ? planner.planAnalytic(false, evaluation)
         : chosen;
+  }
+
+  /** Plans for any values, and again for the given ones unless that plan is robust. */
+  private PhysicalPlan planShort(EvaluationContext evaluation, ParameterClass parameterClass) {
+    PhysicalPlan generic = searchShort(genericEstimator);
+    if (generic.isRobust() || features.isEmpty()) {
+      return generic;
+    }
+    features.restrictClass(parameterClass, evaluation);
+    return searchShort(new Estimator(variables, columns, features, evaluation, false));
+  }
+
+  private PhysicalPlan searchShort(Estimator estimator) {
+    Result result = runSearch(createGatewayVariant(Search.Mode.SHORT), estimator);
+    return createPlan(
+        result, result.candidate().price().cost().cpuSeconds() <= MAX_SHORT_CPU_SECONDS);
+  }
+
+  private static Search.Variant createGatewayVariant(Search.Mode mode) {
+    return new Search.Variant(
+        mode, DEFAULT_OPTIONS, CopyPreference.LEADER, Double.POSITIVE_INFINITY);
+  }
+
+  private PhysicalPlan planAnalytic(boolean mayDistribute, EvaluationContext evaluation) {
+    SharedCarrier.leaveIfMounted();
+    PlannerOptions options = PlannerOptions.parse(evaluation.getSettings());
+    Estimator estimator = new Estimator(variables, columns, features, evaluation, true);
+    PhysicalPlan best = createPlan(searchAnalytic(mayDistribute, options, estimator), false);
+    if (best.scannedBytes() == 0 || options.isForced()) {
+      return best;
+    }
+    PhysicalPlan seeks =
+        createPlan(runSearch(createGatewayVariant(Search.Mode.LOCAL), estimator), false);
+    return seeks.getRank().avoidsScanOf(best.getRank()) ? seeks : best;
+  }
+
+  /** Returns whether each seek of {@code node} reads one row per key, or ends at a limit. */
+  private static boolean isRobust(PlanNode node) {
+    boolean isBounded =
+        switch (node) {
+          case PlanNode.IndexSeek seek ->
+              isPoint(seek.access())
+                  || (!seek.expectedRows().equals(RowLimit.NONE)
+                      && seek.read().filter().equals(Constant.TRUE));
+          case PlanNode.LookupJoin join ->
+              join.listLookups().stream().allMatch(lookup -> isPoint(lookup.access()))
+                  && (join.expectedRows() == null
+                      || join.specification().kind() == JoinKind.PROBE_OUTER);
+          // These read an unknown number of rows below a limit.
+          case PlanNode.PrefixLimit _ -> false;
+          case PlanNode.Filter filter -> !hasLimitedSeek(filter.input());
+          default -> true;
+        };
+    return isBounded && node.getInputs().stream().allMatch(PhysicalPlanner::isRobust);
+  }
+
+  private static boolean hasLimitedSeek(PlanNode node) {
+    return (node instanceof PlanNode.IndexSeek seek && !isPoint(seek.access()))
+        || node.getInputs().stream().anyMatch(PhysicalPlanner::hasLimitedSeek);
+  }
+
+  private static boolean isPoint(IndexAccess access) {
+    return access.index().unique()
+        && access.hasPlainRanges()
+        && access.arrayKeyIndex() < 0
+        && access.keys().getFirst().size() == access.index().columns().size();
   }
 
   /** A scan needs every group of its table, whereas a seek may need only those that answer. */
@@ -114,10 +182,8 @@ public final class PhysicalPlanner {
   /**
    * Searches once per choice of copies, and again if the best plan sends more than the baseline.
    */
-  private Result searchAnalytic(boolean mayDistribute, EvaluationContext evaluation) {
-    SharedCarrier.leaveIfMounted();
-    PlannerOptions options = PlannerOptions.parse(evaluation.getSettings());
-    Estimator estimator = new Estimator(variables, columns, evaluation);
+  private Result searchAnalytic(
+      boolean mayDistribute, PlannerOptions options, Estimator estimator) {
     Search.Mode mode = mayDistribute ? Search.Mode.DISTRIBUTED : Search.Mode.LOCAL;
     List<CopyPreference> preferences =
         mayDistribute ? listCopyPreferences(options) : List.of(CopyPreference.LEADER);
@@ -161,7 +227,7 @@ public final class PhysicalPlanner {
   }
 
   private Result runSearch(Search.Variant variant, Estimator estimator) {
-    Search search = new Search(variant, environment, variables, estimator, pricer);
+    Search search = new Search(variant, environment, variables, estimator, folder, pricer);
     Candidate best = new RelationPlanner(search).planAtGateway(query);
     return new Result(
         search,
@@ -206,7 +272,15 @@ public final class PhysicalPlanner {
         isShort,
         columns.getUsedStatistics(),
         result.search().estimator.usesParameters(),
-        accesses);
+        accesses,
+        isShort && isRobust(root),
+        accesses.stream().filter(TableAccess::isScan).mapToDouble(this::estimateStoredBytes).sum());
+  }
+
+  private double estimateStoredBytes(TableAccess access) {
+    return access.rowCount()
+        * genericEstimator.estimatePartBytes(
+            environment.catalog().getTable(access.tableId()), Variables.toSet(access.columns()));
   }
 
   private static void collectOperators(

@@ -75,6 +75,11 @@ public record PlannerOptions(
         copyName.equals("AUTO") ? null : CopyPreference.valueOf(copyName));
   }
 
+  /** Returns whether any option differs from its default. */
+  public boolean isForced() {
+    return !equals(parse(Map.of()));
+  }
+
   /** Returns the site that {@code joinSite} names, if any, or fails with 22023. */
   @Nullable SiteId findJoinSite(ClusterTopology topology) {
     if (List.of(QuerySettings.AUTO, GATEWAY, DATA).contains(joinSite)) {

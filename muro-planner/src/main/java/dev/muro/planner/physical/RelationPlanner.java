@@ -1,10 +1,8 @@
 package dev.muro.planner.physical;
 
-import dev.muro.cost.Cost;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
-import dev.muro.exec.plan.RowLimit;
 import dev.muro.planner.logical.Projection;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
@@ -26,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,35 +66,69 @@ final class RelationPlanner {
           List.of(new SharedResultPlanner(search).planScan(scan, required));
       case Relation.Filter filter -> planFilter(filter, required, goal);
       case Relation.Compute compute -> planCompute(compute, required, goal);
-      case Relation.InnerJoin join -> planInnerJoin(join, required, null).plain().candidates();
-      case Relation.Join join -> planJoin(join, required);
-      case Relation.Aggregate aggregate -> planAggregate(aggregate);
-      case Relation.Sort sort -> List.of(planSort(sort, required, goal));
-      case Relation.Limit limit -> List.of(planLimit(limit, required));
-      case Relation.Union union -> List.of(planUnion(union, required));
+      case Relation.InnerJoin join -> planInnerJoin(join, required, goal);
+      case Relation.Join join -> planJoin(join, required, goal);
+      case Relation.Aggregate aggregate -> planAggregate(aggregate, goal);
+      case Relation.Sort sort -> List.of(new OrderPlanner(search).planSort(sort, required, goal));
+      case Relation.Limit limit -> List.of(new OrderPlanner(search).planLimit(limit, required));
+      case Relation.Union union -> List.of(planUnion(union, required, goal));
       case Relation.Unnest unnest -> new RowExpansionPlanner(search).planUnnest(unnest, required);
       case Relation.Window window ->
-          List.of(new RowExpansionPlanner(search).planWindow(window, required));
-      case Relation.Apply apply ->
-          List.of(new RowExpansionPlanner(search).planApply(apply, required));
+          List.of(new RowExpansionPlanner(search).planWindow(window, required, goal));
+      case Relation.Apply apply -> new RowExpansionPlanner(search).planApply(apply, required, goal);
       case Relation.Recursion recursion ->
           List.of(new RowExpansionPlanner(search).planRecursion(recursion));
     };
   }
 
-  private JoinOrderSearch.Plans planInnerJoin(
-      Relation.InnerJoin join, BitSet required, @Nullable EagerAggregation aggregation) {
+  private List<Candidate> planInnerJoin(Relation.InnerJoin join, BitSet required, Goal goal) {
+    if (!goal.hasLimit()) {
+      return searchJoinOrders(join, required, null).plain().candidates();
+    }
+    JoinInput whole = planWithoutGoal(join, required);
+    List<Candidate> candidates = new ArrayList<>(whole.candidates());
+    if (!search.options.keepsJoinOrder()) {
+      candidates.addAll(
+          new LimitedJoinPlanner(search, join.conjuncts(), required, goal, whole.rows())
+              .planInnerJoin(join.inputs(), planJoinInputs(join, required)));
+    }
+    return candidates;
+  }
+
+  private List<JoinInput> planJoinInputs(Relation.InnerJoin join, BitSet required) {
     BitSet needed = Variables.addReferences(required, join.conjuncts());
-    List<JoinInput> planned =
-        join.inputs().stream().map(input -> planJoinInput(input, needed)).toList();
-    return new JoinOrderSearch(search, planned, join.conjuncts(), required, aggregation)
+    return join.inputs().stream().map(input -> planJoinInput(input, needed)).toList();
+  }
+
+  private JoinOrderSearch.Plans searchJoinOrders(
+      Relation.InnerJoin join, BitSet required, @Nullable EagerAggregation aggregation) {
+    return new JoinOrderSearch(
+            search, planJoinInputs(join, required), join.conjuncts(), required, aggregation)
         .findPlans();
   }
 
-  private List<Candidate> planAggregate(Relation.Aggregate aggregate) {
+  private List<Candidate> planAggregate(Relation.Aggregate aggregate, Goal goal) {
     AggregationPlanner planner =
         new AggregationPlanner(
             search, aggregate.groupKeys(), aggregate.calls(), aggregate.results());
+    BitSet required = planner.getInputVariables();
+    OrderPlanner orders = new OrderPlanner(search);
+    Candidate extremeRows = orders.planExtremeRows(aggregate, required);
+    if (extremeRows != null) {
+      return planner.planAggregation(List.of(extremeRows), Cardinality.of(1));
+    }
+    List<Candidate> candidates = new ArrayList<>(planAllGroups(aggregate, planner));
+    if (goal.hasExactLimit()) {
+      Cardinality inputRows = planWithoutGoal(aggregate.input(), required).rows();
+      for (Candidate input : orders.planFirstGroups(aggregate, required, goal, inputRows)) {
+        candidates.addAll(
+            planner.planAggregation(List.of(input), input.rows().limit(goal.rowCount())));
+      }
+    }
+    return candidates;
+  }
+
+  private List<Candidate> planAllGroups(Relation.Aggregate aggregate, AggregationPlanner planner) {
     BitSet required = planner.getInputVariables();
     Relation source = aggregate.input();
     Map<Integer, Expression> computed = new LinkedHashMap<>();
@@ -111,12 +142,12 @@ final class RelationPlanner {
         search.mode == Search.Mode.DISTRIBUTED
             && (forced == PartialAggregation.AUTO || forced == PartialAggregation.BELOW_JOINS);
     if (!maySplit || !(source instanceof Relation.InnerJoin join)) {
-      List<Candidate> inputs = plan(aggregate.input(), required, Goal.NONE);
+      List<Candidate> inputs = planWithoutGoal(aggregate.input(), required).candidates();
       return planner.planAggregation(inputs, planner.estimateGroups(inputs.getFirst().rows(), 1));
     }
     EagerAggregation eager = EagerAggregation.split(search, aggregate, computed);
     JoinOrderSearch.Plans plans =
-        planInnerJoin(join, Variables.addReferences(required, computed.values()), eager);
+        searchJoinOrders(join, Variables.addReferences(required, computed.values()), eager);
     Cardinality groups = planner.estimateGroups(plans.plain().rows(), 1);
     List<Candidate> candidates = new ArrayList<>();
     // The plain plans stay even if the other form is forced, since only they may be executable.
@@ -139,24 +170,26 @@ final class RelationPlanner {
 
   private List<Candidate> planFilter(Relation.Filter filter, BitSet required, Goal goal) {
     BitSet needed = Variables.addReferences(required, filter.conjuncts());
+    Expression condition = Expressions.combineConjuncts(filter.conjuncts());
+    double selectivity = search.estimator.estimateSelectivity(condition);
+    long lockCount =
+        filter.conjuncts().stream()
+            .filter(each -> GatewayFunctions.isRowRecheck(each) || LockFunctions.locksRow(each))
+            .count();
     // A recheck rarely rejects a row, so the limit still says how many rows to lock at first.
     Goal inputGoal =
-        goal.order().isEmpty()
-                && filter.conjuncts().stream()
-                    .allMatch(
-                        conjunct ->
-                            GatewayFunctions.isRowRecheck(conjunct)
-                                || LockFunctions.locksRow(conjunct))
-            ? goal.toEstimate()
-            : Goal.NONE;
-    Expression condition = Expressions.combineConjuncts(filter.conjuncts());
+        lockCount == 0
+            ? goal.scaleEstimate(1 / selectivity)
+            : goal.order().isEmpty() && lockCount == filter.conjuncts().size()
+                ? goal.scaleEstimate(1)
+                : Goal.NONE;
     List<Candidate> candidates = new ArrayList<>();
     for (Candidate input : plan(filter.input(), needed, inputGoal)) {
       candidates.add(
           input.addOperator(
               node -> new PlanNode.Filter(node, input.resolve(condition)),
               input.variables(),
-              input.rows().filter(search.estimator.estimateSelectivity(condition)),
+              input.rows().filter(selectivity),
               search.model.estimateRowProcessing(input.rows().expected()),
               () -> "Filter " + search.variables.format(condition)));
     }
@@ -195,7 +228,35 @@ final class RelationPlanner {
         && definitions.values().stream().noneMatch(Expressions::isVolatile)) {
       return planJoinInput(input, required);
     }
-    return JoinInput.of(relation, plan(relation, required, Goal.NONE));
+    return planWithoutGoal(relation, required);
+  }
+
+  /** Returns the candidates for all rows of {@code relation}, which are planned only once. */
+  JoinInput planWithoutGoal(Relation relation, BitSet required) {
+    Map<BitSet, JoinInput> planned = search.getJoinInputs(relation);
+    JoinInput input = planned.get(required);
+    if (input == null) {
+      input = JoinInput.of(relation, plan(relation, required, Goal.NONE));
+      planned.put(required, input);
+    }
+    return input;
+  }
+
+  private List<Candidate> planJoin(Relation.Join join, BitSet required, Goal goal) {
+    if (!goal.hasLimit()) {
+      return planJoin(join, required);
+    }
+    BitSet needed = Variables.addReferences(required, join.conjuncts());
+    JoinInput whole = planWithoutGoal(join, required);
+    List<Candidate> candidates = new ArrayList<>(whole.candidates());
+    candidates.addAll(
+        new LimitedJoinPlanner(search, join.conjuncts(), required, goal, whole.rows())
+            .planJoin(
+                join.left(),
+                planJoinInput(join.left(), needed),
+                planJoinInput(join.right(), needed),
+                getKinds(join.type()).getFirst()));
+    return candidates;
   }
 
   private List<Candidate> planJoin(Relation.Join join, BitSet required) {
@@ -301,80 +362,7 @@ final class RelationPlanner {
     };
   }
 
-  private Candidate planSort(Relation.Sort sort, BitSet required, Goal outerGoal) {
-    Goal goal =
-        new Goal(sort.keys(), outerGoal.order().isEmpty() ? outerGoal.limit() : RowLimit.NONE);
-    Goal sortGoal = outerGoal.isEstimate() ? new Goal(sort.keys(), RowLimit.NONE) : goal;
-    BitSet needed = (BitSet) required.clone();
-    sort.keys().forEach(key -> needed.set(key.columnIndex()));
-    return search
-        .findBest(
-            plan(sort.input(), needed, goal),
-            input -> {
-              if (input.distribution().kind() == Distribution.Kind.ORDERED_GATEWAY) {
-                return input;
-              }
-              Candidate reduced =
-                  input.isDistributed() && sortGoal.hasLimit() ? addSort(input, sortGoal) : input;
-              return addSort(search.gather(reduced, needed), sortGoal);
-            })
-        .withDistribution(search.atGateway);
-  }
-
-  private Candidate addSort(Candidate input, Goal goal) {
-    List<OrderKey> keys = new ArrayList<>();
-    for (OrderKey key : goal.order()) {
-      keys.add(
-          new OrderKey(input.getColumn(key.columnIndex()), key.descending(), key.nullsFirst()));
-    }
-    return input
-        .addOperator(
-            node -> new PlanNode.Sort(node, keys, goal.limit()),
-            input.variables(),
-            input.rows().limit(goal.estimateRowCount() * input.getTaskCount()),
-            search.model.estimateSort(input.rows().expected(), goal.estimateRowCount()),
-            () -> (goal.hasLimit() ? "Top-N Sort by " : "Sort by ") + describeOrder(goal.order()))
-        .withDistribution(input.distribution().withoutOrder());
-  }
-
-  private String describeOrder(List<OrderKey> order) {
-    return order.stream()
-        .map(
-            key ->
-                search.variables.format(search.variables.getReference(key.columnIndex()))
-                    + (key.descending() ? " DESC" : ""))
-        .collect(Collectors.joining(", "));
-  }
-
-  private Candidate planLimit(Relation.Limit limit, BitSet required) {
-    Goal goal = new Goal(List.of(), limit.limit());
-    return search.findBest(
-        plan(limit.input(), required, goal),
-        input -> {
-          // A task that stopped reading a repartition would block the producers of the other tasks.
-          boolean canStopEarly =
-              input.distribution().kind() == Distribution.Kind.RANGES && goal.hasLimit();
-          return addLimit(
-              search.gather(canStopEarly ? addLimit(input, goal) : input, required), goal);
-        });
-  }
-
-  private Candidate addLimit(Candidate input, Goal goal) {
-    RowLimit limit = goal.limit();
-    return input.addOperator(
-        node -> new PlanNode.Limit(node, limit, input.isDistributed()),
-        input.variables(),
-        input.rows().limit(goal.estimateRowCount() * input.getTaskCount()),
-        Cost.ZERO,
-        () ->
-            (input.isDistributed() ? "Partial Limit " : "Limit ")
-                + (goal.hasLimit() ? search.variables.format(limit.count()) : "ALL")
-                + (limit.offset().equals(RowLimit.ABSENT)
-                    ? ""
-                    : " offset " + search.variables.format(limit.offset())));
-  }
-
-  private Candidate planUnion(Relation.Union union, BitSet required) {
+  private Candidate planUnion(Relation.Union union, BitSet required, Goal goal) {
     List<Integer> columns =
         IntStream.range(0, union.outputs().size())
             .filter(column -> required.get(union.outputs().get(column)))
@@ -382,10 +370,24 @@ final class RelationPlanner {
             .toList();
     List<Candidate> inputs = new ArrayList<>();
     for (Projection input : union.inputs()) {
-      inputs.add(
-          planAtGateway(
-              new Projection(
-                  input.relation(), columns.stream().map(input.outputs()::get).toList())));
+      List<Integer> outputs = columns.stream().map(input.outputs()::get).toList();
+      if (goal.hasExactLimit() && goal.isOrderWithin(union.getVariables())) {
+        List<OrderKey> order =
+            goal.order().stream()
+                .map(
+                    key ->
+                        new OrderKey(
+                            input.outputs().get(union.outputs().indexOf(key.columnIndex())),
+                            key.descending(),
+                            key.nullsFirst()))
+                .toList();
+        Candidate firstRows =
+            new OrderPlanner(search)
+                .planFirstRows(input.relation(), Variables.toSet(outputs), goal.withOrder(order));
+        inputs.add(search.project(firstRows, outputs, Map.of()));
+      } else {
+        inputs.add(planAtGateway(new Projection(input.relation(), outputs)));
+      }
     }
     return new Candidate(
         () -> new PlanNode.UnionAll(inputs.stream().map(Candidate::createNode).toList()),

@@ -10,13 +10,17 @@ import dev.muro.cost.Objective;
 import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.Routing;
+import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -59,9 +63,11 @@ final class Search {
   final Catalog catalog;
   final Variables variables;
   final Estimator estimator;
+  final ParameterFolder folder;
   final Pricer pricer;
   final CostModel model;
   final Distribution atGateway;
+  final Distribution orderedAtGateway;
 
   /** The site that the session forces joins to, if any. */
   final @Nullable SiteId forcedSite;
@@ -71,7 +77,14 @@ final class Search {
 
   private final Objective objective;
   private final PlanningEnvironment environment;
-  private double shippedBytes;
+
+  /** By the first variable of the table. */
+  private final Map<Integer, Double> shippedBytes = new TreeMap<>();
+
+  /** A join with a limit is planned for several goals, and its inputs only once. */
+  private final IdentityHashMap<Relation, Map<BitSet, JoinInput>> joinInputs =
+      new IdentityHashMap<>();
+
   private int filterCount;
 
   Search(
@@ -79,6 +92,7 @@ final class Search {
       PlanningEnvironment environment,
       Variables variables,
       Estimator estimator,
+      ParameterFolder folder,
       Pricer pricer) {
     this.variant = variant;
     this.environment = environment;
@@ -87,9 +101,12 @@ final class Search {
     this.catalog = environment.catalog();
     this.variables = variables;
     this.estimator = estimator;
+    this.folder = folder;
     this.pricer = pricer;
     this.model = pricer.getModel();
     this.atGateway = Distribution.of(Distribution.Kind.GATEWAY, pricer.getGateway(), List.of());
+    this.orderedAtGateway =
+        Distribution.of(Distribution.Kind.ORDERED_GATEWAY, pricer.getGateway(), List.of());
     this.forcedSite = options.findJoinSite(environment.topology());
     this.hasExtendedSeeks = environment.topology().isActive(ClusterFeature.EXTENDED_SEEKS);
     this.objective =
@@ -106,6 +123,7 @@ final class Search {
             environment,
             variables,
             estimator,
+            folder,
             pricer)
         : this;
   }
@@ -154,13 +172,19 @@ final class Search {
   }
 
   /** Adds the price of sending the output of {@code scan} to the gateway to the baseline. */
-  void addToBaseline(Candidate scan, BitSet required) {
-    shippedBytes += gather(scan, required).price().cost().wideAreaBytes();
+  void addToBaseline(Relation.Table table, Candidate scan, BitSet required) {
+    shippedBytes.putIfAbsent(
+        table.firstVariable(), gather(scan, required).price().cost().wideAreaBytes());
   }
 
   /** Returns the wide-area bytes of sending all filtered, projected rows to the gateway. */
   double getBaselineBytes() {
-    return shippedBytes;
+    return shippedBytes.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /** Returns the mutable plans of {@code relation} without a goal, by their required variables. */
+  Map<BitSet, JoinInput> getJoinInputs(Relation relation) {
+    return joinInputs.computeIfAbsent(relation, _ -> new HashMap<>());
   }
 
   /** Returns those of {@code available} that are required, or that a later path join can use. */
@@ -195,6 +219,19 @@ final class Search {
             ? Cost.ZERO
             : model.estimateRowProcessing(input.rows().expected() * definitions.size()),
         () -> "Project " + variables.format(expressions.get(), ", "));
+  }
+
+  /** Returns the rows of {@code inputs}, which read one after the other, as {@code outputs}. */
+  Candidate concatenate(List<Candidate> inputs, List<Integer> outputs) {
+    return new Candidate(
+        () -> new PlanNode.UnionAll(inputs.stream().map(Candidate::createNode).toList()),
+        inputs,
+        outputs,
+        inputs.stream().map(Candidate::rows).reduce(Cardinality::plus).orElseThrow(),
+        Price.ZERO.then(
+            inputs.stream().map(input -> input.price().cost()).reduce(Cost.ZERO, Cost::then)),
+        atGateway,
+        () -> "Union All");
   }
 
   /** Drops the variables of {@code input} that are not {@code required}. */

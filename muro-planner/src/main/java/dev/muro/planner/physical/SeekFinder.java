@@ -69,7 +69,10 @@ final class SeekFinder {
     List<Expression> predicates =
         conjuncts.stream().filter(this::readsOnlyTable).map(table::toTableColumns).toList();
     return table.descriptor().indexes().stream()
-        .filter(index -> index.hasAllRowsOf(predicates))
+        .filter(
+            index ->
+                index.hasAllRowsOf(predicates)
+                    || search.folder.selectsOnlyRowsOf(index, predicates))
         .map(index -> matchIndex(index, conjuncts))
         .filter(match -> !match.index().isInverted() || !match.keys().isEmpty())
         .map(match -> new Seek(match, match.removeEnforced(conjuncts), estimateRows(match)))

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,14 +69,16 @@ public record ColumnStatistics(
 
   /** Estimates the fraction of rows that equal {@code value}. */
   public double estimateEqualFraction(Object value) {
-    Double heavy = heavyKeys.get(Values.hash(value));
-    if (heavy != null) {
-      return heavy;
-    }
+    return createRowCounter(1).applyAsDouble(value);
+  }
+
+  /** Returns a function that estimates how many of {@code rowCount} rows equal its argument. */
+  public ToDoubleFunction<Object> createRowCounter(double rowCount) {
     double rest =
         1 - nullFraction - heavyKeys.values().stream().mapToDouble(Double::doubleValue).sum();
-    return Math.max(0, rest)
-        / Math.max(1, estimateDistinctCount(Double.MAX_VALUE) - heavyKeys.size());
+    Double otherFraction =
+        Math.max(0, rest) / Math.max(1, estimateDistinctCount(Double.MAX_VALUE) - heavyKeys.size());
+    return value -> rowCount * heavyKeys.getOrDefault(Values.hash(value), otherFraction);
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.muro.planner.workload;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
+import dev.muro.planner.physical.ParameterClass;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlanningEnvironment;
@@ -62,6 +63,6 @@ public final class WhatIfPlanner {
 
   /** Returns the best plan in {@code environment}, whose catalog must be the bound one. */
   public PhysicalPlan plan(PlanningEnvironment environment) {
-    return PhysicalPlanner.plan(query, environment, true, evaluation);
+    return PhysicalPlanner.plan(query, environment, true, evaluation, new ParameterClass());
   }
 }

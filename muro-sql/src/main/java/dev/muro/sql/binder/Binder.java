@@ -20,6 +20,7 @@ import dev.muro.sql.binder.dml.DataStatementBinder;
 import dev.muro.sql.binder.dml.ModificationBinder;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.expression.TimeLiterals;
+import dev.muro.sql.binder.query.SubqueryJoins;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.plan.BoundStatement;
@@ -128,6 +129,7 @@ public final class Binder {
       return writingForm;
     }
     BoundStatement.Action fallback = bindFallback(bound, context, binder);
+    BoundStatement.Action nested = bindNestedForm(bound, context, binder);
     return new BoundStatement(
         bound.action(),
         bound.parameterTypes(),
@@ -136,7 +138,8 @@ public final class Binder {
         resolver.getDependencies(),
         context.getRoutineUsage().getEffects(),
         context.getPlanHeapBytes(),
-        fallback);
+        fallback,
+        nested);
   }
 
   /** Returns the statement that calls {@code triggers} for a TRUNCATE. */
@@ -144,7 +147,11 @@ public final class Binder {
       List<TriggerDescriptor> triggers, NameResolver resolver) {
     BindContext context = new BindContext(resolver, List.of(), null);
     return addEffects(
-        new RoutineCallBinder(context).bindTruncateTriggers(triggers), List.of(), context, null);
+        new RoutineCallBinder(context).bindTruncateTriggers(triggers),
+        List.of(),
+        context,
+        null,
+        null);
   }
 
   /** Binds a statement of a routine, whose parameters are the slots of its {@code variables}. */
@@ -172,7 +179,12 @@ public final class Binder {
     BoundStatement writingForm = bindWritingForm(bound, context, binder);
     return writingForm != null
         ? writingForm
-        : addEffects(bound, slotTypes, context, bindFallback(bound, context, binder));
+        : addEffects(
+            bound,
+            slotTypes,
+            context,
+            bindFallback(bound, context, binder),
+            bindNestedForm(bound, context, binder));
   }
 
   /**
@@ -198,8 +210,7 @@ public final class Binder {
           List.copyOf(context.getNamedRelations()),
           context.getNames().getDependencies(),
           context.getRoutineUsage().getEffects(),
-          context.getPlanHeapBytes(),
-          null);
+          context.getPlanHeapBytes());
     } catch (MuroException error) {
       if (error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED) {
         return null;
@@ -220,13 +231,31 @@ public final class Binder {
     if (source == null || !context.getSubqueryJoins().mayFail() || hasEffectBeforeOutput(source)) {
       return null;
     }
-    BindContext perRow = new BindContext(context.getNames(), bound.parameterTypes(), null);
-    perRow.setVariables(context.getVariables());
-    perRow.getSubqueryJoins().disallow();
+    return bindOtherForm(SubqueryJoins.Form.PER_ROW, bound, context, binder);
+  }
+
+  /** Returns the {@link BoundStatement#nestedAction} of {@code bound}. */
+  private static BoundStatement.@Nullable Action bindNestedForm(
+      BoundStatement bound, BindContext context, Function<BindContext, BoundStatement> binder) {
+    return context.getSubqueryJoins().hasNestedForm()
+            && !(bound.action() instanceof BoundStatement.SchemaChange)
+        ? bindOtherForm(SubqueryJoins.Form.NESTED, bound, context, binder)
+        : null;
+  }
+
+  private static BoundStatement.@Nullable Action bindOtherForm(
+      SubqueryJoins.Form form,
+      BoundStatement bound,
+      BindContext first,
+      Function<BindContext, BoundStatement> binder) {
+    BindContext context = new BindContext(first.getNames(), bound.parameterTypes(), null);
+    context.setVariables(first.getVariables());
+    context.setCursor(form == SubqueryJoins.Form.NESTED && first.isCursor());
+    context.getSubqueryJoins().setForm(form);
     try {
-      BoundStatement.Action fallback = binder.apply(perRow).action();
-      context.addPlanHeapBytes(perRow.getPlanHeapBytes());
-      return fallback;
+      BoundStatement.Action action = binder.apply(context).action();
+      first.addPlanHeapBytes(context.getPlanHeapBytes());
+      return action;
     } catch (MuroException error) {
       // Only this form of the statement exceeds a limit or is not supported.
       if (error.getSqlState().getCode().matches("54.*|0A000")) {
@@ -250,7 +279,8 @@ public final class Binder {
       BoundStatement bound,
       List<SqlType> parameterTypes,
       BindContext context,
-      BoundStatement.@Nullable Action fallback) {
+      BoundStatement.@Nullable Action fallback,
+      BoundStatement.@Nullable Action nested) {
     return new BoundStatement(
         bound.action(),
         parameterTypes,
@@ -259,7 +289,8 @@ public final class Binder {
         context.getNames().getDependencies(),
         context.getRoutineUsage().getEffects(),
         context.getPlanHeapBytes(),
-        fallback);
+        fallback,
+        nested);
   }
 
   /**
@@ -332,7 +363,7 @@ public final class Binder {
         || !context.getParameterTypes().equals(outer.getParameterTypes())) {
       throw SqlErrors.createUnsupported("CREATE TABLE AS with parameters or a data-modifying WITH");
     }
-    return addEffects(bound, outer.getParameterTypes(), context, null);
+    return addEffects(bound, outer.getParameterTypes(), context, null, null);
   }
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param planHeapBytes the estimated heap of the bound form and its plan, with views expanded
  * @param fallbackAction runs each subquery per outer row. Present if {@code action} can fail for an
  *     outer row that its caller or a limit does not need
+ * @param nestedAction the same statement in a form that suits few outer rows, if it has one
  */
 public record BoundStatement(
     Action action,
@@ -46,9 +47,10 @@ public record BoundStatement(
     Dependencies dependencies,
     FunctionEffects effects,
     long planHeapBytes,
-    @Nullable Action fallbackAction) {
+    @Nullable Action fallbackAction,
+    @Nullable Action nestedAction) {
 
-  /** Creates a statement without a {@code fallbackAction}. */
+  /** Creates a statement without {@code fallbackAction} and {@code nestedAction}. */
   public BoundStatement(
       Action action,
       List<SqlType> parameterTypes,
@@ -65,6 +67,7 @@ public record BoundStatement(
         dependencies,
         effects,
         planHeapBytes,
+        null,
         null);
   }
 

@@ -88,19 +88,30 @@ public final class LogicalPlans {
 
   /** Returns whether an output of {@code plan} is the first column of an index of its table. */
   public static boolean leadsIndex(LogicalPlan plan, int columnIndex) {
+    return isAmongIndexColumns(plan, columnIndex, 1);
+  }
+
+  /** Returns whether an output of {@code plan} is any column of an index of its table. */
+  public static boolean isIndexed(LogicalPlan plan, int columnIndex) {
+    return isAmongIndexColumns(plan, columnIndex, Integer.MAX_VALUE);
+  }
+
+  private static boolean isAmongIndexColumns(LogicalPlan plan, int columnIndex, int leadingCount) {
     return switch (plan) {
       case LogicalPlan.Scan scan ->
           scan.table().indexes().stream()
-              .anyMatch(index -> index.columns().indexOf(columnIndex) == 0);
+              .flatMap(index -> index.columns().stream().limit(leadingCount))
+              .anyMatch(column -> column == columnIndex);
       case LogicalPlan.Project(var input, var expressions) ->
           expressions.get(columnIndex) instanceof Expression.ColumnReference column
-              && leadsIndex(input, column.index());
-      case LogicalPlan.Filter filter -> leadsIndex(filter.input(), columnIndex);
+              && isAmongIndexColumns(input, column.index(), leadingCount);
+      case LogicalPlan.Filter filter ->
+          isAmongIndexColumns(filter.input(), columnIndex, leadingCount);
       case LogicalPlan.Join(var type, var left, var right, var _) -> {
         int rightIndex = columnIndex - left.outputTypes().size();
         yield rightIndex < 0
-            ? leadsIndex(left, columnIndex)
-            : type == JoinType.INNER && leadsIndex(right, rightIndex);
+            ? isAmongIndexColumns(left, columnIndex, leadingCount)
+            : type == JoinType.INNER && isAmongIndexColumns(right, rightIndex, leadingCount);
       }
       default -> false;
     };

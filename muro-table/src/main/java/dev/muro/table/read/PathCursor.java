@@ -47,6 +47,7 @@ public final class PathCursor implements MatchCursor {
   private final Queue<@Nullable Object[]> rows = new ArrayDeque<>();
   private final Queue<@Nullable Object[]> orphanRows = new ArrayDeque<>();
   private int rangeIndex = -1;
+  private int anchorPageSize;
   private @Nullable TableCursor anchors;
   private @Nullable OrderedCursor<Span> children;
   private @Nullable TableCursor orphans;
@@ -144,8 +145,10 @@ public final class PathCursor implements MatchCursor {
 
   private void readChildren(int rowCount) {
     if (children == null && anchors != null) {
+      // An anchor can have many children, so its pages grow more slowly than the caller's.
+      anchorPageSize = anchorPageSize == 0 ? rowCount : Math.min(rowCount, 2 * anchorPageSize);
       List<Span> spans = new ArrayList<>();
-      for (TableCursor.Match anchor : readPage(anchors, rowCount)) {
+      for (TableCursor.Match anchor : readPage(anchors, anchorPageSize)) {
         // The children of an anchor with NULL in its path are read as orphans.
         if (!(mayHaveOrphans() && hasOrphanSuffix(anchor.getRow()))) {
           spans.addAll(encodeChildSpan(anchor.getRow()));

@@ -28,8 +28,7 @@ record ScanOverlay(Span span, List<Write> writes) {
   /** Merges the buffered {@code writes} with the older, {@code spilled} ones. */
   static ScanOverlay find(
       ReadRequest.Scan scan, NavigableMap<Bytes, Write> writes, @Nullable SpilledWrites spilled) {
-    Span span = scan.span();
-
+    Span span = cutAfterEnoughRows(scan, writes);
     if (spilled == null) {
       return new ScanOverlay(span, List.copyOf(writes.subMap(span.start(), span.end()).values()));
     }
@@ -42,15 +41,28 @@ record ScanOverlay(Span span, List<Write> writes) {
     List<Write> older = spilled.listWrites(limited);
     if (older.size() == limited.maxRows()
         || SortedWrites.computeSizeBytes(older) >= limited.maxBytes()) {
-      Bytes lastKey = older.getLast().key();
-      span =
-          scan.reverse()
-              ? new Span(lastKey, span.end())
-              : new Span(span.start(), lastKey.successor());
+      span = cutAfter(span, older.getLast().key(), scan.reverse());
     }
     NavigableMap<Bytes, Write> merged = new TreeMap<>(writes.subMap(span.start(), span.end()));
     older.forEach(write -> merged.putIfAbsent(write.key(), write));
     return new ScanOverlay(span, List.copyOf(merged.values()));
+  }
+
+  /** Returns the start of the span of {@code scan}, in which {@code writes} alone can fill it. */
+  private static Span cutAfterEnoughRows(ReadRequest.Scan scan, NavigableMap<Bytes, Write> writes) {
+    Span span = scan.span();
+    NavigableMap<Bytes, Write> range = writes.subMap(span.start(), true, span.end(), false);
+    int remainingCount = Math.max(scan.maxRows(), MIN_OVERLAY_COUNT);
+    for (Write write : (scan.reverse() ? range.descendingMap() : range).values()) {
+      if (write.value() != null && --remainingCount == 0) {
+        return cutAfter(span, write.key(), scan.reverse());
+      }
+    }
+    return span;
+  }
+
+  private static Span cutAfter(Span span, Bytes lastKey, boolean reverse) {
+    return reverse ? new Span(lastKey, span.end()) : new Span(span.start(), lastKey.successor());
   }
 
   /**

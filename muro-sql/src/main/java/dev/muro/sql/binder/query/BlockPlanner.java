@@ -111,7 +111,10 @@ public final class BlockPlanner {
         && distinctIndexes.length == 0
         && (!sortKeys.isEmpty() || ordering.limitsRows())
         && (hasSideEffects(values)
-            || (ordering.limitsRows() && EvaluationGuard.mayFailWithSubqueries(context, values)))) {
+            || (ordering.limitsRows()
+                && (EvaluationGuard.mayFailWithSubqueries(context, values)
+                    || (values.stream().anyMatch(context::hasDeferredValue)
+                        && context.getSubqueryJoins().chooseNestedForm()))))) {
       return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block, List.of());
     }
     if (distinctIndexes.length > 0

@@ -7,10 +7,13 @@ import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the conjuncts of a condition. If the statement calls a routine, a sequence or the session,
@@ -23,6 +26,16 @@ record FilterPlanner(BindContext context) {
       if (matches != null) {
         return applyConjuncts(
             matches, conjuncts.stream().filter(other -> !other.equals(conjunct)).toList());
+      }
+    }
+    for (Expression conjunct : conjuncts) {
+      Expression key = findSubqueryKey(input, conjunct);
+      if (key != null && context.getSubqueryJoins().chooseNestedForm()) {
+        List<Expression> others =
+            conjuncts.stream().filter(each -> !each.equals(conjunct)).toList();
+        return new BlockPlanner(context)
+            .supplyDeferredValues(
+                applyConjuncts(input.filter(List.of(conjunct)), others), List.of(key));
       }
     }
     if (!context.getRoutineUsage().needsGateway()
@@ -42,6 +55,29 @@ record FilterPlanner(BindContext context) {
         : applySubqueriesLast(Relation.SINGLE_ROW, preconditions)
             .apply(JoinType.INNER, rows, Constant.TRUE)
             .project(rows.columns(), rows.columns());
+  }
+
+  /**
+   * Returns the operand that {@code conjunct} compares with an indexed column of {@code input}, if
+   * it has a subquery and is the same for all rows.
+   */
+  private @Nullable Expression findSubqueryKey(Relation input, Expression conjunct) {
+    List<Expression> operands =
+        (conjunct instanceof Expression.Comparison
+                || (conjunct instanceof Expression.Call call
+                    && PlanFunctions.isArrayMembership(call)))
+            ? Expressions.getChildren(conjunct)
+            : List.of();
+    for (List<Expression> sides : List.of(operands, operands.reversed())) {
+      if (!sides.isEmpty()
+          && context.hasDeferredValue(sides.getLast())
+          && input.columns().contains(sides.getFirst())
+          && LogicalPlans.isIndexed(input.plan(), input.columns().indexOf(sides.getFirst()))
+          && isIndependentOf(sides.getLast(), input.columns())) {
+        return sides.getLast();
+      }
+    }
+    return null;
   }
 
   /** The joins of the subqueries then see fewer rows. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Extends one relation with the joins that evaluate its subqueries. Columns are only appended, so
@@ -82,6 +83,8 @@ final class SubqueryPlanner {
     Expression test = negated ? Expressions.getChildren(condition).getFirst() : condition;
     switch (context.findDeferredValue(test)) {
       case DeferredValue value when needsRunPerRow(value) -> filterByValue(condition);
+      case DeferredValue value when !isPlainSemijoin(value) && isNested(value) ->
+          filterByValue(condition);
       case DeferredValue.Exists(QueryBlock query) when hasSideEffects(query) ->
           filterByValue(condition);
       case DeferredValue.Exists(QueryBlock query) when !isCorrelatedGlobalAggregate(query) -> {
@@ -115,6 +118,37 @@ final class SubqueryPlanner {
         };
   }
 
+  /** Returns whether {@code deferred} is correlated, and the statement has the nested form. */
+  private boolean isNested(DeferredValue deferred) {
+    QueryBlock query = findQuery(deferred);
+    return query != null
+        && !context.collectOuterColumns(query).isEmpty()
+        && context.getSubqueryJoins().chooseNestedForm();
+  }
+
+  /** Returns whether the join of {@code deferred} can seek the rows of its only table. */
+  private boolean isPlainSemijoin(DeferredValue deferred) {
+    QueryBlock query =
+        deferred instanceof DeferredValue.Exists(QueryBlock rows)
+            ? simplifyExists(rows)
+            : findQuery(deferred);
+    return query != null
+        && query.from().plan() instanceof LogicalPlan.Scan
+        && query.isPlainSelection(context)
+        && query.where().stream().noneMatch(context::hasDeferredValue)
+        && !EvaluationGuard.mayFail(
+            context, Relation.concatenate(query.where(), query.getOutputValues()));
+  }
+
+  private static @Nullable QueryBlock findQuery(DeferredValue deferred) {
+    return switch (deferred) {
+      case DeferredValue.Scalar(QueryBlock query) -> query;
+      case DeferredValue.Exists(QueryBlock query) -> query;
+      case DeferredValue.In in -> in.query();
+      default -> null;
+    };
+  }
+
   /** Returns whether {@code query} must not run before a row needs its result. */
   private boolean hasSideEffects(QueryBlock query) {
     return context.getRoutineUsage().needsGateway() && context.hasStatePerEvaluation(query);
@@ -139,7 +173,10 @@ final class SubqueryPlanner {
     Relation marker = planner.project(firstRow, List.of(Constant.TRUE));
     return coalesce(
         applySubquery(
-            Decorrelation.isImpossible(context, query) ? marker : context.shareRows(marker, true)),
+            Decorrelation.isImpossible(context, query)
+                    || !context.collectOuterColumns(query).isEmpty()
+                ? marker
+                : context.shareRows(marker, true)),
         Constant.FALSE);
   }
 
@@ -213,18 +250,27 @@ final class SubqueryPlanner {
       case DeferredValue.Window _, DeferredValue.Element _ ->
           throw new IllegalStateException("RowSetPlanner did not plan " + deferred);
       case DeferredValue.Scalar(QueryBlock query)
-          when needsRunPerRow(deferred) || hasSideEffects(query) ->
+          when needsRunPerRow(deferred) || hasSideEffects(query) || isNested(deferred) ->
           applySubquery(shareIfUncorrelated(planner.planBlock(query)));
       // It runs once, when the first row needs it.
       case DeferredValue.Scalar(QueryBlock query)
           when !isCondition && context.hasStatePerEvaluation(query) ->
           applySubquery(context.shareRows(planner.planBlock(query), true));
       case DeferredValue.Exists(QueryBlock query)
-          when needsRunPerRow(deferred) || context.hasStatePerEvaluation(query) ->
+          when needsRunPerRow(deferred)
+              || context.hasStatePerEvaluation(query)
+              || isNested(deferred) ->
           applyExists(query);
       case DeferredValue.In in
           when in.operands().size() > 1
+              && !needsRunPerRow(in)
+              && !context.hasStatePerEvaluation(in.query())
+              && context.collectOuterColumns(in.query()).isEmpty() ->
+          planRowMembershipValue(in);
+      case DeferredValue.In in
+          when in.operands().size() > 1
               || needsRunPerRow(in)
+              || isNested(in)
               || (hasSideEffects(in.query()) && context.getRoutineUsage().writesRows()) ->
           applyMembershipValue(in);
       case DeferredValue.Scalar(QueryBlock query) when isCorrelatedGlobalAggregate(query) -> {
@@ -252,6 +298,55 @@ final class SubqueryPlanner {
       }
       case DeferredValue.In in -> planMembershipValue(in);
     };
+  }
+
+  /**
+   * Finds an equal row by a join. Without one, IN is NULL if a row differs in no field, which needs
+   * a NULL on one side. So only operands with a NULL are compared with all rows.
+   */
+  private Expression planRowMembershipValue(DeferredValue.In in) {
+    addDeferredValues(in.operands());
+    List<Expression> operands = in.operands().stream().map(this::protectIfPartial).toList();
+    Relation source = planner.planBlock(in.query());
+    List<Expression> elements =
+        buildEqualities(operands, source.columns()).stream()
+            .map(equality -> Expressions.getChildren(equality).getLast())
+            .toList();
+    Relation rows =
+        context.shareRows(
+            source.aggregate(elements, List.of(), context.createColumnsFor(elements)), true);
+    Relation matches = rows.rename(context.createColumnsFor(elements));
+    join(JoinType.LEFT, matches, buildEqualities(operands, matches.columns()));
+    Expression lacksMatch = new Expression.IsNull(matches.columns().getFirst());
+    Expression hasNullOperand = hasNull(operands);
+    Relation rowsWithNull = context.shareRows(rows.filter(List.of(hasNull(rows.columns()))), true);
+    Expression isUnknown =
+        new Expression.Or(
+            List.of(
+                applyPossibleMatch(rows, operands, hasNullOperand),
+                applyPossibleMatch(rowsWithNull, operands, lacksMatch)));
+    return new Expression.Case(
+        List.of(new Expression.Not(lacksMatch), isUnknown),
+        List.of(Constant.TRUE, Constant.of(null, SqlType.BOOLEAN)),
+        Constant.FALSE,
+        SqlType.BOOLEAN);
+  }
+
+  /** Returns true if {@code condition} holds and a row may equal {@code operands}, or else NULL. */
+  private Expression applyPossibleMatch(
+      Relation rows, List<Expression> operands, Expression condition) {
+    Expression equality = Expressions.combineConjuncts(buildEqualities(operands, rows.columns()));
+    Relation possible = rows.filter(List.of(coalesce(equality, Constant.TRUE)));
+    Relation marker =
+        planner.project(
+            possible.wrap(new LogicalPlan.Limit(possible.plan(), ONE, null)),
+            List.of(Constant.TRUE));
+    relation = relation.apply(JoinType.SINGLE, marker, condition);
+    return marker.columns().getFirst();
+  }
+
+  private static Expression hasNull(List<? extends Expression> values) {
+    return new Expression.Or(values.stream().<Expression>map(Expression.IsNull::new).toList());
   }
 
   /** IN is true with a match; else NULL if a comparison with some row is NULL; else false. */
