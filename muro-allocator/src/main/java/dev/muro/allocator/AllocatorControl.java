@@ -67,9 +67,8 @@ public final class AllocatorControl {
     return environment.clock().getWallNanos();
   }
 
-  /** Returns whether the policy lets the cluster change table layouts by itself. */
-  public CompletableFuture<Boolean> allowsLayoutChanges() {
-    return store.readPolicy().thenApply(policy -> !policy.paused() && policy.mode().isJoint());
+  public CompletableFuture<AllocatorPolicy> readPolicy() {
+    return store.readPolicy();
   }
 
   /** Changes the policy, and completes once the allocator follows it. */

@@ -14,9 +14,6 @@ import java.util.function.IntSupplier;
 
 /** Turns a {@link LayoutChange.Fragment} into column groups, slices and their key spaces. */
 final class LayoutFactory {
-  /** Each part costs every replica group of the table a span, and a scan a request per round. */
-  private static final int MAX_PART_COUNT = 256;
-
   private final TableDescriptor table;
   private final boolean reusesKeySpaces;
   private final IntSupplier keySpaceAllocator;
@@ -41,11 +38,11 @@ final class LayoutFactory {
     }
     boolean isSliced = change.sliceColumn() != TableLayout.UNSLICED;
     checkArgument(isSliced || bounds.size() == 1, "slice bounds need a slice column");
-    if (bounds.size() * groups.size() > MAX_PART_COUNT) {
+    if (bounds.size() * groups.size() > TableLayout.MAX_PART_COUNT) {
       throw new MuroException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "%d slices of %d column groups exceed the maximum of %d parts"
-              .formatted(bounds.size(), groups.size(), MAX_PART_COUNT));
+              .formatted(bounds.size(), groups.size(), TableLayout.MAX_PART_COUNT));
     }
     bounds.add(StorageKeys.ALL_SUFFIXES.end());
     List<TableLayout.Slice> slices = new ArrayList<>();
@@ -60,6 +57,10 @@ final class LayoutFactory {
           isSliced && !change.sliceStates().isEmpty()
               ? change.sliceStates().getOrDefault(values.start(), SliceState.LISTED)
               : null;
+      if (state != null && table.hasGeneratedKey()) {
+        // No insertion checks a generated key, so its directory would only cost.
+        state = new SliceState(state.isClosed(), state.omitsOrderIndexes(), List.of());
+      }
       slices.add(new TableLayout.Slice(values.start(), List.of(keySpaceIds), Map.of(), state));
     }
     boolean keepsDirectory =

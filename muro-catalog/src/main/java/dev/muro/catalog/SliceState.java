@@ -1,6 +1,8 @@
 package dev.muro.catalog;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,23 @@ public record SliceState(
 
   public boolean coversAllKeys() {
     return keyRanges != null && keyRanges.isEmpty();
+  }
+
+  /** Returns a state for the rows of both slices, in which few more of them need an entry. */
+  public SliceState mergeWith(SliceState other) {
+    List<Span> own = keyRanges;
+    List<Span> others = other.keyRanges;
+    List<Span> merged = own == null || others == null ? null : new ArrayList<>();
+    if (merged != null && own != null && others != null && own.size() == others.size()) {
+      for (int index = 0; index < own.size(); index++) {
+        merged.add(
+            new Span(
+                Bytes.min(own.get(index).start(), others.get(index).start()),
+                Bytes.max(own.get(index).end(), others.get(index).end())));
+      }
+    }
+    // Closing it again decides whether its parents have too many rows to be sorted.
+    return new SliceState(false, omitsOrderIndexes && other.omitsOrderIndexes, merged);
   }
 
   /** Returns whether this state covers every key that {@code other} covers. */

@@ -36,6 +36,9 @@ public record TableLayout(
     @AddedField boolean mayHaveStaleKeys) {
   public static final int UNSLICED = -1;
 
+  /** Each part costs every replica group of the table a span, and a scan a request per round. */
+  public static final int MAX_PART_COUNT = 1024;
+
   /** The key space of an index in a slice that {@link SliceState#omitsOrderIndexes}. */
   public static final int NOT_STORED = 0;
 

@@ -3,7 +3,7 @@ package dev.muro.engine;
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.engine.advisory.AdvisoryLockService;
-import dev.muro.engine.copy.DocumentSeparator;
+import dev.muro.engine.copy.FirstLoadLayout;
 import dev.muro.engine.transaction.SnapshotConflicts;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.SessionDirectory;
@@ -31,7 +31,7 @@ public record EngineServices(
     CatalogLeases leases,
     SchemaChanger schemaChanger,
     RewriteService rewrites,
-    DocumentSeparator documents,
+    FirstLoadLayout firstLoads,
     QueryEngine queries,
     StatementRegistry statements,
     StatisticsService statistics,

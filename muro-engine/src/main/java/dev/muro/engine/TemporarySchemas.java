@@ -8,20 +8,12 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
-import dev.muro.engine.batch.BackgroundSession;
-import dev.muro.pgwire.engine.EngineTransaction;
-import dev.muro.pgwire.engine.PreparedStatement;
-import dev.muro.pgwire.engine.TransactionOptions;
-import dev.muro.pgwire.settings.Settings;
-import dev.muro.sql.parser.SqlParser;
-import dev.muro.types.CurrentRole;
+import dev.muro.engine.batch.BackgroundSql;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SearchPath;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -67,8 +59,10 @@ public final class TemporarySchemas {
         if (owner.equals(self)
             && !usedNames.contains(schema)
             && !detachForeignChildren(schema, services)) {
-          executeSql(
-              "DROP SCHEMA " + Identifiers.quoteIfNeeded(schema) + " CASCADE", schema, services);
+          new BackgroundSql(services)
+              .executeChange(
+                  "DROP SCHEMA " + Identifiers.quoteIfNeeded(schema) + " CASCADE",
+                  new SearchPath(SearchPath.DEFAULT.schemas(), schema));
         }
       } catch (RuntimeException failure) {
         firstFailure = firstFailure == null ? failure : firstFailure;
@@ -110,31 +104,6 @@ public final class TemporarySchemas {
           Futures.await(services.rewrites().startRewrite(change, "its parent table is dropped"));
     }
     return !children.isEmpty();
-  }
-
-  private static void executeSql(String sql, String temporarySchema, EngineServices services) {
-    SqlEngine engine = new SqlEngine(services);
-    PreparedStatement drop =
-        engine.prepare(
-            SqlParser.parseWithText(sql).getFirst(),
-            List.of(),
-            new SearchPath(SearchPath.DEFAULT.schemas(), temporarySchema));
-    EngineTransaction transaction =
-        engine.begin(new TransactionOptions(false, false, true, false, Duration.ZERO, null));
-    try {
-      transaction
-          .execute(
-              drop,
-              new BackgroundSession(
-                  Settings.createDefaults(CurrentRole.addBootstrapIdentity(Map.of())),
-                  services.clock(),
-                  new Object[0]))
-          .close();
-    } catch (RuntimeException failure) {
-      transaction.rollback();
-      throw failure;
-    }
-    transaction.commit();
   }
 
   private static String formatPrefix(NodeId node) {

@@ -7,7 +7,9 @@ import dev.muro.engine.EngineServices;
 import dev.muro.engine.TemporarySchemas;
 import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.batch.BatchService;
-import dev.muro.engine.copy.DocumentSeparator;
+import dev.muro.engine.copy.FirstLoadLayout;
+import dev.muro.engine.slice.LayoutPolicy;
+import dev.muro.engine.slice.SliceMaintainer;
 import dev.muro.engine.transaction.SnapshotConflicts;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
@@ -27,6 +29,7 @@ import dev.muro.schema.store.AbandonedFences;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
+import dev.muro.server.admin.SliceProcedures;
 import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.status.ClusterAdminService;
 import dev.muro.server.status.JobMetrics;
@@ -39,6 +42,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * The services above {@link DataServices}, whose code blocks: statistics, hints, queries and schema
@@ -168,7 +172,17 @@ public record SqlServices(
     refreshTasks.put("statistics", statistics::refreshStatistics);
     refreshTasks.putAll(
         hints.createRefreshTasks(table -> statistics.getStatistics(table).rowCount()));
-    // Batches run statements, and a statement starts them.
+    Supplier<CompletableFuture<LayoutPolicy>> layoutPolicy =
+        () ->
+            data.allocatorControl()
+                .readPolicy()
+                .thenApply(
+                    policy ->
+                        new LayoutPolicy(
+                            policy.allowsLayoutChanges(),
+                            policy.allowsLayoutChanges() && policy.slicesHistories()));
+    // These run statements, and a statement starts them.
+    CompletableFuture<SliceMaintainer> slices = new CompletableFuture<>();
     CompletableFuture<BatchService> batches = new CompletableFuture<>();
     EngineServices engine =
         new EngineServices(
@@ -185,11 +199,7 @@ public record SqlServices(
                 statistics::getWholeMebibytes,
                 data.allocatorControl()),
             data.rewrites(),
-            new DocumentSeparator(
-                environment,
-                catalogStore,
-                data.rewrites(),
-                data.allocatorControl()::allowsLayoutChanges),
+            new FirstLoadLayout(environment, catalogStore, data.rewrites(), layoutPolicy),
             queries,
             statements,
             statistics,
@@ -201,6 +211,7 @@ public record SqlServices(
                 catalogStore,
                 data.jobs(),
                 batches::resultNow,
+                new SliceProcedures(slices::resultNow, data.rewrites()),
                 data.backups(),
                 placements,
                 sequences),
@@ -213,6 +224,10 @@ public record SqlServices(
             views.listViews());
     refreshTasks.put(
         "temporary schemas", () -> engine.temporarySchemas().dropUnusedSchemas(engine));
+    slices.complete(
+        new SliceMaintainer(
+            environment.nodeId(), engine, data.replicas().getAdmin(), layoutPolicy));
+    refreshTasks.put("slices", slices.resultNow()::maintainTables);
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
     return new SqlServices(engine, cluster, sequences, refreshTasks);
   }

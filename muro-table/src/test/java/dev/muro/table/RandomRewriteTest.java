@@ -28,6 +28,7 @@ import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.TableBackfill;
+import dev.muro.table.rewrite.UnchangedRows;
 import dev.muro.table.write.ConstraintChecker;
 import dev.muro.table.write.DeferredChecks;
 import dev.muro.table.write.RowEncoder;
@@ -156,7 +157,12 @@ class RandomRewriteTest {
     for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
       TableBackfill backfill = new TableBackfill(catalog, table, pass);
       Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;
+      UnchangedRows unchanged = backfill.findUnchangedRows();
       while (suffixes != null) {
+        if (unchanged != null) {
+          suffixes = new Span(unchanged.findPrefix(store, suffixes).end(), suffixes.end());
+          writeRandomRows(1);
+        }
         suffixes = backfill.processBatch(store, EvaluationContext.EMPTY, suffixes, 2).remainder();
         writeRandomRows(4);
       }

@@ -1,5 +1,6 @@
 package dev.muro.allocator.policy;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
@@ -18,6 +19,11 @@ import java.util.stream.Stream;
  *     one spreads groups over more nodes, so that more transactions span groups
  * @param constraints by table name, as releases up to 0.3.0 stored them, until they have moved into
  *     the catalog
+ * @param slicesHistories whether tables with the form of a history get monthly slices by
+ *     themselves. A month can then be dropped at once, and is stored as column segments. Off,
+ *     because a read of a parent's newest rows that misses its tail seeks in several slices. Turn
+ *     it on for a history that exceeds the memory or has a retention period; see
+ *     journal/whole-slices.md
  */
 public record AllocatorPolicy(
     boolean paused,
@@ -25,9 +31,10 @@ public record AllocatorPolicy(
     double alpha,
     double surgeShare,
     Map<String, PlacementConstraint> constraints,
-    List<Peak> peaks) {
+    List<Peak> peaks,
+    @AddedField boolean slicesHistories) {
   public static final AllocatorPolicy DEFAULT =
-      new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of());
+      new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of(), false);
 
   private static final int MAX_ENTRY_COUNT = 1000;
 
@@ -92,23 +99,34 @@ public record AllocatorPolicy(
   }
 
   public AllocatorPolicy withPaused(boolean value) {
-    return new AllocatorPolicy(value, mode, alpha, surgeShare, constraints, peaks);
+    return new AllocatorPolicy(value, mode, alpha, surgeShare, constraints, peaks, slicesHistories);
   }
 
   public AllocatorPolicy withMode(Mode value) {
-    return new AllocatorPolicy(paused, value, alpha, surgeShare, constraints, peaks);
+    return new AllocatorPolicy(
+        paused, value, alpha, surgeShare, constraints, peaks, slicesHistories);
   }
 
   public AllocatorPolicy withAlpha(double value) {
-    return new AllocatorPolicy(paused, mode, value, surgeShare, constraints, peaks);
+    return new AllocatorPolicy(
+        paused, mode, value, surgeShare, constraints, peaks, slicesHistories);
   }
 
   public AllocatorPolicy withSurgeShare(double value) {
-    return new AllocatorPolicy(paused, mode, alpha, value, constraints, peaks);
+    return new AllocatorPolicy(paused, mode, alpha, value, constraints, peaks, slicesHistories);
+  }
+
+  public AllocatorPolicy withSlicing(boolean value) {
+    return new AllocatorPolicy(paused, mode, alpha, surgeShare, constraints, peaks, value);
+  }
+
+  /** Returns whether the cluster may change table layouts by itself. */
+  public boolean allowsLayoutChanges() {
+    return !paused && mode.isJoint();
   }
 
   public AllocatorPolicy withoutConstraints() {
-    return new AllocatorPolicy(paused, mode, alpha, surgeShare, Map.of(), peaks);
+    return new AllocatorPolicy(paused, mode, alpha, surgeShare, Map.of(), peaks, slicesHistories);
   }
 
   /** Returns this policy with {@code peak}, and without those that it replaces or that are over. */
@@ -123,6 +141,7 @@ public record AllocatorPolicy(
                 Stream.of(peak))
             .filter(other -> other.endNanos() > nowNanos && other.operationsPerSecond() > 0)
             .toList();
-    return new AllocatorPolicy(paused, mode, alpha, surgeShare, constraints, changed);
+    return new AllocatorPolicy(
+        paused, mode, alpha, surgeShare, constraints, changed, slicesHistories);
   }
 }

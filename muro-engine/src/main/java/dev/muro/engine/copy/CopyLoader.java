@@ -43,16 +43,20 @@ public final class CopyLoader implements CopySink {
   /** The lines of the last rows of {@link #batch}, which still lack defaults or checks. */
   private final Deque<Long> pendingLineNumbers = new ArrayDeque<>();
 
-  /** Asked once, when the first batch is full. */
+  /** Asked once, before the first batch is written. */
   private @Nullable LoadPlanner planner;
 
   private Consumer<List<@Nullable Object[]>> batchWriter;
 
-  /** Chooses how a COPY of more than one batch stores its rows. */
+  /** Chooses how a COPY stores its rows. */
   @FunctionalInterface
   public interface LoadPlanner {
-    /** Returns the writer of all batches, or null to keep that of the statement. */
-    @Nullable Consumer<List<@Nullable Object[]>> planLoad(List<@Nullable Object[]> firstBatch);
+    /**
+     * Returns the writer of all batches, or null to keep that of the statement. Unless {@code
+     * firstBatch} {@code isFull}, it has all rows.
+     */
+    @Nullable Consumer<List<@Nullable Object[]>> planLoad(
+        List<@Nullable Object[]> firstBatch, boolean isFull);
   }
 
   public CopyLoader(
@@ -106,13 +110,17 @@ public final class CopyLoader implements CopySink {
         batchHeapBytes >= BATCH_HEAP_BYTES
             || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
     if (isFull) {
-      if (planner != null) {
-        batchWriter = Objects.requireNonNullElse(planner.planLoad(batch), batchWriter);
-        planner = null;
-      }
+      planLoad(/* isFull= */ true);
       writeBatch();
     } else {
       memory.growTo(2 * batchHeapBytes);
+    }
+  }
+
+  private void planLoad(boolean isFull) {
+    if (planner != null) {
+      batchWriter = Objects.requireNonNullElse(planner.planLoad(batch, isFull), batchWriter);
+      planner = null;
     }
   }
 
@@ -149,6 +157,7 @@ public final class CopyLoader implements CopySink {
 
   @Override
   public void finish() {
+    planLoad(/* isFull= */ false);
     writeBatch();
     try {
       finalCheck.run();

@@ -9,7 +9,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.copy.CopyLoader;
-import dev.muro.engine.copy.DocumentSeparator;
+import dev.muro.engine.copy.FirstLoadLayout;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.modify.WritePipeline;
 import dev.muro.exec.modify.WriteStrategy;
@@ -80,10 +80,12 @@ final class CopyExecutor {
         createWriter(access, session),
         evaluation,
         memory,
-        rows ->
-            owner.options.singleStatement()
-                ? separateDocuments(access, rows, session, restarter)
-                : beginBulkLoad(access.getCopy().table(), evaluation),
+        (rows, isFull) -> {
+          if (owner.options.singleStatement()) {
+            return layOutTable(access, rows, isFull, session, restarter);
+          }
+          return isFull ? beginBulkLoad(access.getCopy().table(), evaluation) : null;
+        },
         this::finishChecks,
         owner::translateError);
   }
@@ -131,21 +133,23 @@ final class CopyExecutor {
     return writer;
   }
 
-  private @Nullable Consumer<List<@Nullable Object[]>> separateDocuments(
+  private @Nullable Consumer<List<@Nullable Object[]>> layOutTable(
       Access access,
       List<@Nullable Object[]> firstBatch,
+      boolean isFull,
       EvaluationContext session,
       Function<Runnable, Access> restarter) {
-    DocumentSeparator documents = owner.services.documents();
+    FirstLoadLayout layouts = owner.services.firstLoads();
     TableDescriptor original = access.getCopy().table();
     LayoutChange.Fragment change =
         access.transaction().getReadCount() > 0
             ? null
-            : documents.chooseLayout(original, firstBatch);
+            : layouts.chooseLayout(
+                access.statement().getSchema().catalog(), original, firstBatch, isFull);
     if (change == null) {
       return null;
     }
-    Access restarted = restarter.apply(() -> documents.applyLayout(change));
+    Access restarted = restarter.apply(() -> layouts.applyLayout(change));
     TableDescriptor table = restarted.getCopy().table();
     if (!hasSameDefinition(access, restarted)) {
       throw TransactionCatalog.createOutdatedError();

@@ -120,6 +120,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
   private PassProgress runBatches(RunPass request, int tableId, Span suffixes) {
     PassProgress progress = new PassProgress(suffixes, PassResult.EMPTY);
     long deadlineNanos = context.getNowNanos() + WORK_DURATION.toNanos();
+    RowSkipper skipper = new RowSkipper(context);
     while (progress.remainder() != null && context.getNowNanos() < deadlineNanos) {
       try {
         context.store().awaitVersion(request.phaseVersion());
@@ -133,6 +134,14 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
             new TableBackfill(catalog, catalog.getTable(tableId), request.pass());
         if (request.pass().isReadOnly()) {
           progress = sumBatch(backfill, request.snapshotTimestamp(), progress);
+        } else if (skipper.maySkipRows(backfill)) {
+          long startNanos = context.getNowNanos();
+          Span remainder = skipper.skipRows(backfill, requireNonNull(progress.remainder()));
+          progress = new PassProgress(remainder, progress.result());
+          pauseAfterBatch(backfill, startNanos, 0);
+        } else if (skipper.isWorkSparse()) {
+          progress = runBatch(backfill, createEvaluation(request), progress);
+          skipper.resumeSkipping();
         } else if (context.getNowNanos() >= nextPipelineNanos) {
           progress =
               runPipeline(backfill, () -> createEvaluation(request), progress, deadlineNanos);

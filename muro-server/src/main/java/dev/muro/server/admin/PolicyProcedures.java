@@ -10,6 +10,7 @@ import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.catalog.TablePlacement;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.SiteId;
 import dev.muro.schema.store.PlacementStore;
@@ -42,7 +43,7 @@ final class PolicyProcedures {
         defineChange("pause_allocator", _ -> policy -> policy.withPaused(true)),
         ProcedureDefinition.ofCommand(
             "resume_allocator", arguments -> arguments.awaitChange(control.resumeAllocator())),
-        defineChange("set_allocator", PolicyProcedures::changeSetting)
+        defineChange("set_allocator", this::changeSetting)
             .addParameter("setting", TEXT)
             .addParameter("value", TEXT),
         ProcedureDefinition.ofCommand("set_constraint", this::setConstraint)
@@ -67,16 +68,23 @@ final class PolicyProcedures {
         name, arguments -> arguments.awaitChange(control.updatePolicy(change.apply(arguments))));
   }
 
-  private static UnaryOperator<AllocatorPolicy> changeSetting(Arguments arguments) {
+  private UnaryOperator<AllocatorPolicy> changeSetting(Arguments arguments) {
     String setting = arguments.getValue("setting", String.class);
     String value = arguments.getValue("value", String.class);
     return switch (setting) {
       case "mode" -> policy -> policy.withMode(parseMode(value));
       case "alpha" -> policy -> policy.withAlpha(parseNumber(value));
       case "surge_share" -> policy -> policy.withSurgeShare(parseNumber(value));
+      case "slicing" -> {
+        topology.requireActive(ClusterFeature.WHOLE_SLICES);
+        if (!List.of("on", "off").contains(value)) {
+          throw createInvalidArgument("slicing \"" + value + "\" is not on or off");
+        }
+        yield policy -> policy.withSlicing(value.equals("on"));
+      }
       default ->
           throw createInvalidArgument(
-              "setting \"" + setting + "\" is not mode, alpha or surge_share");
+              "setting \"" + setting + "\" is not mode, alpha, surge_share or slicing");
     };
   }
 

@@ -37,6 +37,7 @@ public final class SystemProcedures implements ProcedureExecutor {
       CatalogStore catalogStore,
       JobService jobs,
       Supplier<BatchService> batches,
+      SliceProcedures slices,
       BackupService backups,
       PlacementStore placements,
       SequenceAllocator sequences) {
@@ -47,7 +48,7 @@ public final class SystemProcedures implements ProcedureExecutor {
         };
     Stream.of(
             JobProcedures.defineProcedures(jobs, batches),
-            SliceProcedures.defineProcedures(),
+            slices.defineProcedures(),
             BackupProcedures.defineProcedures(backups),
             new PolicyProcedures(topology, control, placements).defineProcedures(),
             new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),

@@ -276,9 +276,26 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     return findSlices(
         form,
         (slice, other) ->
-            movesRows(form, slice, other)
-                || movesIndexEntries(form, slice, other)
-                || addsDirectoryEntries(form, slice, other));
+            movesEntries(form, slice, other) || addsDirectoryEntries(form, slice, other));
+  }
+
+  /** Returns the finder of the rows that this pass can skip, or null if that is unlikely to pay. */
+  public @Nullable UnchangedRows findUnchangedRows() {
+    Shadow shadow = requireNonNull(table.shadow());
+    TableDescriptor form = shadow.table();
+    boolean changesOnlySlices =
+        !pass.isReadOnly()
+            && !shadow.changesPath()
+            && (form.layout().hasWholeSlices() || table.layout().hasWholeSlices())
+            && form.layout().columnGroups().equals(table.layout().columnGroups())
+            && form.indexes().size() == table.indexes().size()
+            && (pass == Pass.TRIM || !needsEveryRow(Constraints.removeUnvalidated(form)));
+    return changesOnlySlices ? new UnchangedRows(this, findSlices()) : null;
+  }
+
+  /** Returns whether the pass changes a part or an index entry of each row of both slices. */
+  boolean movesEntries(TableDescriptor form, int slice, int shadowSlice) {
+    return movesRows(form, slice, shadowSlice) || movesIndexEntries(form, slice, shadowSlice);
   }
 
   /** Returns the slices with rows that {@code form} stores in another key space. */
@@ -343,7 +360,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   }
 
   /** A trim leaves a key space that only the shadow has, since that is cleared as a whole. */
-  private boolean isChangedByPass(int shadowKeySpaceId) {
+  boolean isChangedByPass(int shadowKeySpaceId) {
     return pass != Pass.TRIM || table.usesKeySpace(shadowKeySpaceId);
   }
 

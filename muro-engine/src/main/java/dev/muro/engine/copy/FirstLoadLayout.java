@@ -1,5 +1,6 @@
 package dev.muro.engine.copy;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.CancellationScope;
@@ -8,6 +9,8 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.engine.slice.LayoutPolicy;
+import dev.muro.engine.slice.MonthlySlices;
 import dev.muro.jobs.Timers;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogStore;
@@ -20,7 +23,9 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.types.Values;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +33,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the documents of an empty table a column group of their own when its first load begins. A
- * later rewrite would read all of them, and scans would until then. Thread-safe; all methods block.
+ * Lays out an empty table when its first load begins: its documents get a column group, and a
+ * history gets monthly slices. A later rewrite would read all rows, and scans would until then.
+ * Thread-safe; all methods block.
  */
-public record DocumentSeparator(
-    Environment environment,
-    CatalogStore store,
-    RewriteService rewrites,
-    Supplier<CompletableFuture<Boolean>> policyCheck) {
-  private static final Logger LOG = LoggerFactory.getLogger(DocumentSeparator.class);
-  private static final String REASON = "separate the documents of a load";
+public final class FirstLoadLayout {
+  private static final Logger LOG = LoggerFactory.getLogger(FirstLoadLayout.class);
+  private static final String REASON = "lay out the table for its first load";
 
   /**
    * The mean size from which a column's values outweigh the key and the lookup of their own entry.
@@ -52,26 +54,62 @@ public record DocumentSeparator(
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** A COPY of this many rows is taken for the first of many. */
+  private static final int MIN_HISTORY_ROW_COUNT = 1000;
+
+  private final Environment environment;
+  private final CatalogStore store;
+  private final RewriteService rewrites;
+  private final Supplier<CompletableFuture<LayoutPolicy>> policySource;
+
+  /**
+   * The histories that stay unsliced, so that their further loads make no trip to find that out.
+   */
+  private final Set<Integer> unslicedTableIds = ConcurrentHashMap.newKeySet();
+
+  public FirstLoadLayout(
+      Environment environment,
+      CatalogStore store,
+      RewriteService rewrites,
+      Supplier<CompletableFuture<LayoutPolicy>> policySource) {
+    this.environment = environment;
+    this.store = store;
+    this.rewrites = rewrites;
+    this.policySource = policySource;
+  }
+
   /**
    * Returns the layout with which a load of {@code table} should begin again, or null. {@code rows}
-   * are its first batch.
+   * are its first batch, which {@code isFull} unless it has all rows.
    */
   public LayoutChange.@Nullable Fragment chooseLayout(
-      TableDescriptor table, List<@Nullable Object[]> rows) {
-    List<Integer> documents = listDocumentColumns(table, rows);
-    if (documents.isEmpty()) {
+      Catalog catalog, TableDescriptor table, List<@Nullable Object[]> rows, boolean isFull) {
+    List<Integer> documents = isFull ? listDocumentColumns(table, rows) : List.of();
+    LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
+    LayoutChange.Fragment separated =
+        documents.isEmpty() ? unchanged : unchanged.withColumnGroups(List.of(documents));
+    LayoutChange.Fragment sliced =
+        (isFull || rows.size() >= MIN_HISTORY_ROW_COUNT)
+                && !table.layout().isSliced()
+                && !unslicedTableIds.contains(table.id())
+            ? MonthlySlices.addLoadSlices(catalog, table, separated, rows, environment.clock())
+            : separated;
+    if (sliced.equals(unchanged)) {
       return null;
     }
-    LayoutChange.Fragment change =
-        LayoutChange.Fragment.of(table).withColumnGroups(List.of(documents));
     try {
-      boolean startsRewrite =
-          !table.layout().isFragmented()
-              && !table.isBeingRewritten()
-              && isEmpty(table)
-              && Futures.await(policyCheck.get());
+      LayoutPolicy policy =
+          !table.layout().isFragmented() && !table.isBeingRewritten() && isEmpty(table)
+              ? Futures.await(policySource.get())
+              : new LayoutPolicy(false, false);
+      LayoutChange.Fragment change = policy.slicesHistories() ? sliced : separated;
       // The rewrite of a parallel load would otherwise wait for this one, and then fail it.
-      return startsRewrite || isSeparating(table.name()) ? change : null;
+      if ((policy.allowsChanges() && !change.equals(unchanged)) || isRewriting(table.name())) {
+        return change;
+      }
+      unslicedTableIds.retainAll(catalog.tables().keySet());
+      unslicedTableIds.add(table.id());
+      return null;
     } catch (MuroException e) {
       CancellationScope.checkCancellation();
       LOG.debug("A load keeps its table's layout after SQLSTATE {}", e.getSqlState());
@@ -108,7 +146,7 @@ public record DocumentSeparator(
     }
   }
 
-  private boolean isSeparating(String tableName) {
+  private boolean isRewriting(String tableName) {
     return rewrites.listRewrites().stream()
         .anyMatch(
             job ->
@@ -122,7 +160,7 @@ public record DocumentSeparator(
    */
   public void applyLayout(LayoutChange.Fragment change) {
     try {
-      if (!isSeparating(change.tableName())) {
+      if (!isRewriting(change.tableName())) {
         awaitOtherTransactions(change.tableName());
         Futures.await(rewrites.startRewrite(change, REASON));
       }
@@ -132,7 +170,7 @@ public record DocumentSeparator(
       store.refreshCache();
     }
     long deadlineNanos = environment.clock().getMonotonicNanos() + REWRITE_TIMEOUT.toNanos();
-    while (isSeparating(change.tableName())
+    while (isRewriting(change.tableName())
         && environment.clock().getMonotonicNanos() < deadlineNanos) {
       CancellationScope.checkCancellation();
       Timers.sleepFor(environment, POLL_INTERVAL);

@@ -1,0 +1,162 @@
+package dev.muro.engine.slice;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.SliceState;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.Clock;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.YearMonth;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the bounds of the slices that the engine gives a history: the starts of UTC months. */
+public final class MonthlySlices {
+  /** A month gets its bound this long before it begins, while its slice is still empty. */
+  private static final Duration LEAD_TIME = Duration.ofDays(7);
+
+  /** The rows of a first load that are older than this many months share the first slice. */
+  private static final int MAX_LOADED_MONTH_COUNT = 120;
+
+  /** A load has no index in these slices. Closing builds it if a parent has many rows. */
+  private static final SliceState LOADED = new SliceState(false, true, null);
+
+  private MonthlySlices() {}
+
+  /**
+   * Returns the time column of {@code table} if that has the form of a history. An index must order
+   * it by that column, as a whole or within each parent, and its slices must be removable.
+   */
+  static Optional<Integer> findTimeColumn(Catalog catalog, TableDescriptor table) {
+    if (Schemas.isTemporary(catalog, table.name())
+        || !catalog.listForeignKeysTo(table).isEmpty()
+        || !catalog.listChildren(table).isEmpty()) {
+      return Optional.empty();
+    }
+    List<IndexDescriptor> indexes = table.indexes();
+    return indexes.stream()
+        .filter(
+            index -> index.isPlain() && index.columns().size() > index.requiredEqualityColumns())
+        .map(index -> index.columns().get(index.requiredEqualityColumns()))
+        .filter(column -> isTimeColumn(table.columns().get(column)))
+        // A seek of any other index would have to ask every slice.
+        .filter(column -> indexes.stream().skip(1).allMatch(each -> isPruned(each, column)))
+        .findFirst();
+  }
+
+  private static boolean isTimeColumn(ColumnDescriptor column) {
+    return column.notNull() && Months.isTime(column.type().kind());
+  }
+
+  private static boolean isPruned(IndexDescriptor index, int column) {
+    return index
+        .columns()
+        .subList(0, index.columns().size() - index.undeclaredColumnCount())
+        .contains(column);
+  }
+
+  /**
+   * Adds to {@code change} a slice for each month from the oldest of {@code rows} up to the
+   * present, if {@code table} is a history. The rows begin its first load.
+   */
+  public static LayoutChange.Fragment addLoadSlices(
+      Catalog catalog,
+      TableDescriptor table,
+      LayoutChange.Fragment change,
+      List<@Nullable Object[]> rows,
+      Clock clock) {
+    LocalDateTime now = Months.getNow(clock);
+    int column = findTimeColumn(catalog, table).orElse(TableLayout.UNSLICED);
+    if (column == TableLayout.UNSLICED) {
+      return change;
+    }
+    YearMonth present = YearMonth.from(now);
+    YearMonth oldest =
+        rows.stream()
+            .map(row -> Months.toDateTime(row[column]))
+            .filter(Objects::nonNull)
+            .map(YearMonth::from)
+            .reduce(present, (first, second) -> first.isBefore(second) ? first : second);
+    Months months = new Months(table.columns().get(column).type().kind());
+    List<Bytes> bounds = new ArrayList<>();
+    LayoutChange.Fragment result =
+        change.withSlices(column, List.of()).withSliceState(Bytes.EMPTY, LOADED);
+    for (YearMonth month = YearMonth.from(now.plus(LEAD_TIME)).plusMonths(1);
+        month.isAfter(oldest) && bounds.size() < MAX_LOADED_MONTH_COUNT;
+        month = month.minusMonths(1)) {
+      bounds.addFirst(months.encodeStart(month));
+      result =
+          result.withSliceState(
+              bounds.getFirst(), month.isBefore(present) ? LOADED : SliceState.LISTED);
+    }
+    return result
+        .withSlices(column, bounds)
+        .withSliceState(Bytes.EMPTY, oldest.isBefore(present) ? LOADED : SliceState.LISTED);
+  }
+
+  /**
+   * Returns whether the bounds of the sliced {@code table} are of the kind that this class sets.
+   */
+  static boolean hasMonthlyBounds(TableDescriptor table) {
+    Months months = getMonths(table, table.layout().sliceColumn());
+    List<Bytes> bounds = LayoutChange.Fragment.of(table).sliceBounds();
+    return Months.isTime(months.kind())
+        && !bounds.isEmpty()
+        && bounds.stream().allMatch(months::isMonthStart);
+  }
+
+  private static Months getMonths(TableDescriptor table, int column) {
+    return new Months(table.columns().get(column).type().kind());
+  }
+
+  /**
+   * Returns the change that ends the slice of the present and of the next days with their month. If
+   * the table has no room for another slice, its first two are merged.
+   */
+  static LayoutChange.Fragment addNextBound(TableDescriptor table, int column, LocalDateTime now) {
+    LayoutChange.Fragment change = LayoutChange.Fragment.of(table);
+    Months months = getMonths(table, column);
+    List<Bytes> bounds = new ArrayList<>(change.sliceBounds());
+    LocalDateTime horizon = now.plus(LEAD_TIME);
+    if (!bounds.isEmpty() && bounds.getLast().compareTo(months.encodeTime(horizon)) > 0) {
+      return change;
+    }
+    bounds.add(months.encodeStart(YearMonth.from(horizon).plusMonths(1)));
+    if ((bounds.size() + 1) * table.layout().columnGroups().size() > TableLayout.MAX_PART_COUNT) {
+      SliceState second = requireNonNull(change.sliceStates().get(bounds.removeFirst()));
+      SliceState first = requireNonNull(change.sliceStates().get(Bytes.EMPTY));
+      change = change.withSliceState(Bytes.EMPTY, first.mergeWith(second));
+    }
+    return change.withSlices(column, bounds);
+  }
+
+  /** Removes each bound between two of the first {@code sliceCount} slices that are both empty. */
+  static LayoutChange.Fragment mergeEmptySlices(
+      LayoutChange.Fragment change, int sliceCount, IntPredicate isEmpty) {
+    List<Bytes> bounds = new ArrayList<>();
+    for (int slice = 1; slice <= change.sliceBounds().size(); slice++) {
+      // Rows that arrive late fill the month after the newest one, which therefore keeps its end.
+      boolean isInGap =
+          slice >= 2
+              && slice < sliceCount
+              && IntStream.rangeClosed(slice - 2, slice).allMatch(isEmpty);
+      if (!isInGap) {
+        bounds.add(change.sliceBounds().get(slice - 1));
+      }
+    }
+    return change.withSlices(change.sliceColumn(), bounds);
+  }
+}

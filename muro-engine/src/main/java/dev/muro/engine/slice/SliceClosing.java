@@ -1,0 +1,111 @@
+package dev.muro.engine.slice;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.SliceState;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the states of a table's slices: it closes those that insertions have left behind, and
+ * lets the one that receives them do without directory entries. See journal/whole-slices.md.
+ *
+ * @param profiles by slice, for the slices that have rows and are not closed
+ * @param presentSlice the slice of the present time, or the last one
+ */
+record SliceClosing(TableDescriptor table, Map<Integer, SliceProfile> profiles, int presentSlice) {
+  /** A reader of a slice without an index sorts this many rows in about a millisecond. */
+  private static final long MAX_SORTED_ROW_COUNT = 2048;
+
+  /** A past slice whose newest row is this near its end is not the one that receives insertions. */
+  private static final Duration MAX_FINAL_GAP = Duration.ofDays(1);
+
+  LayoutChange.Fragment chooseStates() {
+    List<TableLayout.Slice> slices = table.layout().slices();
+    int newest = presentSlice;
+    while (newest > 0 && !profiles.containsKey(newest) && !slices.get(newest).isClosed()) {
+      newest--;
+    }
+    int closedEnd = isFull(newest) ? newest + 1 : newest;
+    boolean areKeysAscending = areKeysAscending(newest);
+    LayoutChange.Fragment change = LayoutChange.Fragment.of(table);
+    for (int slice = 0; slice < slices.size(); slice++) {
+      SliceState state = getState(slice);
+      SliceProfile profile = profiles.get(slice);
+      if (!state.isClosed()) {
+        if (profile == null) {
+          state = SliceState.LISTED;
+        } else if (slice < closedEnd) {
+          state =
+              new SliceState(
+                  true,
+                  profile.maxRowsPerParent() <= MAX_SORTED_ROW_COUNT,
+                  areKeysAscending ? profile.keyRanges() : state.keyRanges());
+        } else if (slice == newest) {
+          state = areKeysAscending ? SliceState.PROBED : state;
+        }
+      }
+      change = change.withSliceState(slices.get(slice).lowerBound(), state);
+    }
+    return change;
+  }
+
+  private SliceState getState(int slice) {
+    SliceState state = table.layout().slices().get(slice).state();
+    return state == null ? SliceState.LISTED : state;
+  }
+
+  private boolean isFull(int slice) {
+    SliceProfile profile = profiles.get(slice);
+    if (profile == null || slice == presentSlice) {
+      return false;
+    }
+    LocalDateTime last = Months.toDateTime(profile.maxValue());
+    LocalDateTime end = Months.decodeBound(table.layout().getSliceValues(slice).end());
+    return last != null && end != null && !last.plus(MAX_FINAL_GAP).isBefore(end);
+  }
+
+  /**
+   * Returns whether the highest value of some key column rises from slice to slice. Otherwise the
+   * ranges would not exclude new keys, and each insertion would probe every slice.
+   */
+  private boolean areKeysAscending(int newest) {
+    List<List<Span>> rangesBySlice = new ArrayList<>();
+    for (int slice = 0; slice <= newest; slice++) {
+      SliceProfile profile = profiles.get(slice);
+      SliceState state = getState(slice);
+      @Nullable List<Span> ranges = profile != null ? profile.keyRanges() : state.keyRanges();
+      if (state.isClosed() && ranges == null) {
+        return false;
+      }
+      if (profile != null || state.isClosed()) {
+        rangesBySlice.add(requireNonNull(ranges));
+      }
+    }
+    int columnCount = rangesBySlice.stream().mapToInt(List::size).min().orElse(0);
+    return IntStream.range(0, columnCount).anyMatch(column -> isAscending(rangesBySlice, column));
+  }
+
+  /** Returns whether the ends of the ranges at {@code distance} from the last column ascend. */
+  private static boolean isAscending(List<List<Span>> rangesBySlice, int distance) {
+    Bytes previous = Bytes.EMPTY;
+    for (List<Span> ranges : rangesBySlice) {
+      Span range = ranges.reversed().get(distance);
+      if (range.start().isEmpty() || range.end().compareTo(previous) <= 0) {
+        return false;
+      }
+      previous = range.end();
+    }
+    return true;
+  }
+}

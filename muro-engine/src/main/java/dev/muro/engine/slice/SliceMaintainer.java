@@ -1,0 +1,233 @@
+package dev.muro.engine.slice;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.ClusterFeature;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.engine.EngineServices;
+import dev.muro.engine.batch.BackgroundSql;
+import dev.muro.replica.GroupAdmin;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes the past slices of the tables that are sliced by time. With {@link
+ * LayoutPolicy#slicesHistories}, it also slices the histories that have grown large, and gives them
+ * their next bound. The node that leads the start of a table's keys maintains it.
+ */
+public final class SliceMaintainer {
+  private static final Logger LOG = LoggerFactory.getLogger(SliceMaintainer.class);
+
+  /** Below this size, a rewrite costs more than the directory entries and indexes that it saves. */
+  private static final long MIN_CLOSED_BYTES = 8 << 20;
+
+  /** A smaller table is cached, scanned and deleted quickly without slices. */
+  private static final long MIN_HISTORY_BYTES = 256 << 20;
+
+  /** A load has ended if the past slices have grown by less than a hundredth in this time. */
+  private static final Duration QUIET_DURATION = Duration.ofSeconds(9);
+
+  /** Slices that did not close are measured again after this time, or once they have doubled. */
+  private static final Duration RETRY_INTERVAL = Duration.ofHours(1);
+
+  /** The size of a table's open past slices, and since when it has had about that size. */
+  private record Observation(TableLayout layout, long sizeBytes, long sinceNanos, boolean isUsed) {}
+
+  private final NodeId self;
+  private final EngineServices services;
+  private final GroupAdmin admin;
+  private final Supplier<CompletableFuture<LayoutPolicy>> policySource;
+
+  /** By table identifier. Confined to the thread of {@link #maintainTables}. */
+  private final Map<Integer, Observation> observations = new HashMap<>();
+
+  public SliceMaintainer(
+      NodeId self,
+      EngineServices services,
+      GroupAdmin admin,
+      Supplier<CompletableFuture<LayoutPolicy>> policySource) {
+    this.self = self;
+    this.services = services;
+    this.admin = admin;
+    this.policySource = policySource;
+  }
+
+  /** Starts the rewrites that are due. Call it periodically, on one thread. Blocks. */
+  public void maintainTables() {
+    Catalog catalog = services.catalogStore().getCache().getCatalog();
+    observations.keySet().retainAll(catalog.tables().keySet());
+    List<TableDescriptor> tables =
+        catalog.tables().values().stream().filter(table -> isMaintained(catalog, table)).toList();
+    if (tables.isEmpty()
+        || !services.catalogStore().getTopology().isActive(ClusterFeature.WHOLE_SLICES)) {
+      return;
+    }
+    LayoutPolicy policy = Futures.await(policySource.get());
+    for (TableDescriptor table : policy.allowsChanges() ? tables : List.<TableDescriptor>of()) {
+      try {
+        maintainTable(catalog, table, policy.slicesHistories());
+      } catch (RewriteInProgressException e) {
+        LOG.debug("The slices of table {} change later: {}", table.name(), e.getMessage());
+      } catch (MuroException e) {
+        LOG.info("The slices of table {} stay after SQLSTATE {}", table.name(), e.getSqlState());
+      }
+    }
+  }
+
+  private boolean isMaintained(Catalog catalog, TableDescriptor table) {
+    TableLayout layout = table.layout();
+    boolean isHistory =
+        layout.isSliced()
+            ? layout.hasWholeSlices()
+                && Months.isTime(table.columns().get(layout.sliceColumn()).type().kind())
+                && !Schemas.isTemporary(catalog, table.name())
+            : table.indexes().size() > 1
+                && MonthlySlices.findTimeColumn(catalog, table).isPresent();
+    Span keys = table.getClusteredIndex().getSpan();
+    return isHistory
+        && !table.isBeingRewritten()
+        && services.directory().getLayout().locateKey(keys.start()).leader().equals(self);
+  }
+
+  private void maintainTable(Catalog catalog, TableDescriptor table, boolean slicesHistories) {
+    TableLayout layout = table.layout();
+    if (!layout.isSliced()) {
+      if (slicesHistories && estimateSize(layout.listKeySpaces()) >= MIN_HISTORY_BYTES) {
+        int column = MonthlySlices.findTimeColumn(catalog, table).orElseThrow();
+        var _ = startChange(catalog, MonthlySlices.addNextBound(table, column, getNow()), "slice");
+      }
+      return;
+    }
+    boolean setsBounds = slicesHistories && MonthlySlices.hasMonthlyBounds(table);
+    if (setsBounds) {
+      LayoutChange.Fragment extension =
+          MonthlySlices.addNextBound(table, layout.sliceColumn(), getNow());
+      if (startChange(catalog, extension, "add a slice to").isPresent()) {
+        return;
+      }
+    }
+    if (isDueToClose(table)) {
+      var _ = startClosing(catalog, table, setsBounds);
+    }
+  }
+
+  private boolean isDueToClose(TableDescriptor table) {
+    TableLayout layout = table.layout();
+    List<Integer> keySpaceIds =
+        layout.slices().subList(0, findPresentSlice(table)).stream()
+            .filter(slice -> !slice.isClosed())
+            .flatMap(slice -> slice.keySpaceIds().stream())
+            .toList();
+    long sizeBytes = keySpaceIds.isEmpty() ? 0 : estimateSize(keySpaceIds);
+    if (sizeBytes < (layout.listClosedKeySpaces().isEmpty() ? MIN_CLOSED_BYTES : 1)) {
+      return false;
+    }
+    long nowNanos = services.clock().getMonotonicNanos();
+    Observation last = observations.get(table.id());
+    if (last == null
+        || !last.layout().equals(layout)
+        || (last.isUsed()
+            ? sizeBytes > 2 * Math.max(last.sizeBytes(), MIN_CLOSED_BYTES)
+                || nowNanos - last.sinceNanos() > RETRY_INTERVAL.toNanos()
+            : sizeBytes > last.sizeBytes() + last.sizeBytes() / 100)) {
+      observations.put(table.id(), new Observation(layout, sizeBytes, nowNanos, false));
+      return false;
+    }
+    boolean isDue = !last.isUsed() && nowNanos - last.sinceNanos() >= QUIET_DURATION.toNanos();
+    if (isDue) {
+      observations.put(table.id(), new Observation(layout, sizeBytes, nowNanos, true));
+    }
+    return isDue;
+  }
+
+  /**
+   * Starts the rewrite that closes the slices of {@code tableName} that insertions have left
+   * behind, and makes all whole. Returns its identifier, or empty if nothing changes. Thread-safe.
+   * Blocks.
+   */
+  public Optional<Long> startClosing(String tableName) {
+    services.catalogStore().getTopology().requireActive(ClusterFeature.WHOLE_SLICES);
+    services.catalogStore().refreshCache();
+    Catalog catalog = services.catalogStore().getCache().getCatalog();
+    TableDescriptor table = catalog.getIdleTable(tableName);
+    if (!table.layout().isSliced()) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "table \"%s\" has no slices".formatted(tableName));
+    }
+    return startClosing(catalog, table, /* mergesEmptySlices= */ false);
+  }
+
+  private Optional<Long> startClosing(
+      Catalog catalog, TableDescriptor table, boolean mergesEmptySlices) {
+    TableLayout layout = table.layout();
+    if (!SliceProfile.canMeasure(table.columns().get(layout.sliceColumn()).type())) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "closing slices needs a slice column of an integer, numeric, text, date or timestamp type");
+    }
+    int presentSlice = findPresentSlice(table);
+    Map<Integer, SliceProfile> profiles = new HashMap<>();
+    for (int slice = 0; slice < layout.slices().size(); slice++) {
+      SliceProfile profile =
+          layout.slices().get(slice).isClosed()
+              ? null
+              : SliceProfile.measureSlice(new BackgroundSql(services), catalog, table, slice);
+      if (profile != null) {
+        profiles.put(slice, profile);
+      }
+    }
+    LayoutChange.Fragment change = new SliceClosing(table, profiles, presentSlice).chooseStates();
+    if (mergesEmptySlices) {
+      change =
+          MonthlySlices.mergeEmptySlices(
+              change,
+              presentSlice,
+              slice -> !profiles.containsKey(slice) && !layout.slices().get(slice).isClosed());
+    }
+    return startChange(catalog, change, "close the past slices of");
+  }
+
+  private Optional<Long> startChange(Catalog catalog, LayoutChange change, String action) {
+    String tableName = change.tableName();
+    return catalog.applyLayoutChange(change).getTable(tableName).equals(catalog.getTable(tableName))
+        ? Optional.empty()
+        : Optional.of(
+            Futures.await(
+                services.rewrites().startRewrite(change, catalog, action + " " + tableName)));
+  }
+
+  private int findPresentSlice(TableDescriptor table) {
+    TableLayout layout = table.layout();
+    Months months = new Months(table.columns().get(layout.sliceColumn()).type().kind());
+    return Months.isTime(months.kind())
+        ? layout.findSlice(months.encodeTime(getNow()))
+        : layout.slices().size() - 1;
+  }
+
+  private LocalDateTime getNow() {
+    return Months.getNow(services.clock());
+  }
+
+  private long estimateSize(List<Integer> keySpaceIds) {
+    List<Span> spans = keySpaceIds.stream().map(StorageKeys::createSpan).toList();
+    return Futures.await(admin.estimateSizes(spans)).stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,209 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.catalog.SliceState;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Span;
+import dev.muro.types.KeyCodec;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+
+/** Slices that are created by a load, closed and dropped, as a client sees them. */
+class WholeSliceTest extends ClusterTestBase {
+  @Test
+  void droppedKeysCanBeUsedAgainAndOthersStayUnique() throws Exception {
+    executeSql(
+        "CREATE TABLE events (id int PRIMARY KEY, day date NOT NULL, code int, note text)",
+        "CREATE INDEX ON events (code)",
+        "CREATE UNIQUE INDEX ON events (note, day)",
+        "ALTER TABLE events SET (slice_column = day, slice_bounds = '2024-02-01, 2024-03-01')",
+        "INSERT INTO events SELECT n, date '2024-01-01' + n, n % 3, 'n' || n FROM generate_series(0, 89) n");
+    String totals = "SELECT count(*), min(day), count(*) FILTER (WHERE code = 1) FROM events";
+    try (Connection auditor = cluster.connect(1)) {
+      TestCluster.executeSql(auditor, "BEGIN READ ONLY", totals);
+      executeSql("BEGIN", "CALL muro.drop_slices('events', '2024-03-01')");
+      assertThat(executeSql(totals)).containsExactly("30|2024-03-01|10");
+      executeSql("ROLLBACK", "CALL muro.drop_slices('events', date '2024-02-01')");
+      assertThat(TestCluster.executeSql(auditor, totals)).containsExactly("90|2024-01-01|30");
+    }
+    executeSql("CALL muro.drop_slices('events', '2024-02-01')");
+    assertThat(executeSql(totals)).containsExactly("59|2024-02-01|20");
+    assertThat(executeSql("SELECT id FROM events WHERE id IN (30, 31)")).containsExactly("31");
+    assertThat(executeSql("SELECT min(id) FROM events WHERE code = 0")).containsExactly("33");
+
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+    executeSql("INSERT INTO events VALUES (1, '2024-03-05'), (2, '2024-01-05')");
+    copies.copyIn("COPY events (id, day) FROM STDIN", new StringReader("3\t2024-02-02\n"));
+    assertThat(executeSql("SELECT day FROM events WHERE id < 31 ORDER BY id"))
+        .containsExactly("2024-03-05", "2024-01-05", "2024-02-02");
+    assertSqlState("23505", "INSERT INTO events VALUES (1, '2024-01-01')");
+    assertSqlState("23505", "INSERT INTO events VALUES (100, '2024-02-01', 0, 'n31')");
+    assertThatThrownBy(
+            () ->
+                copies.copyIn(
+                    "COPY events (id, day) FROM STDIN", new StringReader("80\t2024-01-02\n")))
+        .hasMessageContaining("events_pkey");
+  }
+
+  @Test
+  void removalThatWouldNeedRowsIsRefused() throws SQLException {
+    executeSql(
+        "CREATE TABLE orders (id int PRIMARY KEY, day int NOT NULL, code int)",
+        "INSERT INTO orders VALUES (1, 1, 1), (2, 20, 2)");
+    String removal = "CALL muro.drop_slices('orders', 10)";
+    assertSqlState("55000", removal);
+    executeSql("ALTER TABLE orders SET (slice_column = day, slice_bounds = '10')");
+    assertSqlState("22023", "CALL muro.drop_slices('orders', 11)");
+    assertSqlState("22P02", "CALL muro.drop_slices('orders', 'x')");
+    assertSqlState("42P01", "CALL muro.drop_slices('missing', 10)");
+    executeSql("CREATE UNIQUE INDEX orders_code ON orders (code)");
+    assertSqlState("0A000", removal);
+    executeSql("DROP INDEX orders_code", "CREATE TABLE lines (order_id int REFERENCES orders)");
+    assertSqlState("0A000", removal);
+
+    executeSql("DROP TABLE lines", removal, "CREATE TABLE lines (order_id int REFERENCES orders)");
+    assertSqlState("23503", "INSERT INTO lines VALUES (1)");
+    assertThat(executeSql("INSERT INTO lines VALUES (2)", "SELECT id FROM orders"))
+        .containsExactly("2");
+  }
+
+  @Test
+  void firstLoadOfAHistoryGetsMonthlySlicesThatClose() throws Exception {
+    executeSql(
+        "CALL muro.set_allocator('slicing', 'on')",
+        "CREATE TABLE wallets (id int PRIMARY KEY)",
+        "INSERT INTO wallets SELECT generate_series(0, 9)",
+        "CREATE TABLE entries (wallet_id int NOT NULL REFERENCES wallets, id int, day date NOT NULL,"
+            + " PRIMARY KEY (wallet_id, id))",
+        "CREATE INDEX ON entries (wallet_id, day)");
+    // The last of 100 days is April 9.
+    copyRows(
+        "entries",
+        IntStream.range(0, 1000)
+            .mapToObj(
+                id -> id % 10 + "\t" + id + "\t" + LocalDate.of(2024, 1, 1).plusDays(id / 10)));
+    executeSql("CALL muro.set_allocator('slicing', 'off')", "CALL muro.close_slices('entries')");
+
+    TableDescriptor table = cluster.getNode(3).getCatalog().getTable("entries");
+    List<TableLayout.Slice> slices = table.layout().slices();
+    assertThat(slices.get(1).lowerBound()).isEqualTo(KeyCodec.encode(LocalDate.of(2024, 2, 1)));
+    assertThat(slices.get(1).state())
+        .isEqualTo(
+            new SliceState(
+                true,
+                true,
+                List.of(new Span(KeyCodec.encode(310L), KeyCodec.encode(599L).successor()))));
+    assertThat(slices.get(3).state()).isEqualTo(SliceState.PROBED);
+    assertThat(slices.subList(4, slices.size()))
+        .allMatch(slice -> SliceState.LISTED.equals(slice.state()));
+    assertThat(executeSql("SELECT id FROM entries WHERE wallet_id = 7 ORDER BY day DESC LIMIT 11"))
+        .startsWith("997", "987")
+        .endsWith("897");
+
+    // A deletion of old rows holds its locks while new ones are inserted.
+    try (Connection archiver = cluster.connect(0)) {
+      TestCluster.executeSql(archiver, "BEGIN", "DELETE FROM entries WHERE day < '2024-02-01'");
+      executeSql("SET lock_timeout = '5s'", "INSERT INTO entries VALUES (1, 2000, '2024-04-10')");
+      TestCluster.executeSql(archiver, "COMMIT");
+    }
+    assertThat(executeSql("SELECT count(*) FROM entries")).containsExactly("691");
+  }
+
+  /** Repeats each statement on a table without slices, and compares the outcomes. */
+  @Test
+  void randomStatementsAgreeWithAnUnslicedTable() throws Exception {
+    Random random = new Random(Long.getLong("muro.seed", 1));
+    executeSql("CREATE TABLE owners AS SELECT generate_series(0, 2) id");
+    executeSql("ALTER TABLE owners ADD PRIMARY KEY (id)");
+    for (String name : List.of("plain", "sliced")) {
+      executeSql(
+          ("CREATE TABLE %s (owner_id int NOT NULL REFERENCES owners, id int, day int NOT NULL,"
+                  + " code int, PRIMARY KEY (owner_id, id))")
+              .formatted(name),
+          "CREATE INDEX ON %s (owner_id, day DESC)".formatted(name),
+          "CREATE INDEX ON %s (code)".formatted(name),
+          "INSERT INTO %s SELECT n %% 3, n, n, n %% 5 FROM generate_series(0, 39) n"
+              .formatted(name));
+    }
+    executeSql("ALTER TABLE sliced SET (slice_column = day, slice_bounds = '10, 20, 30')");
+    for (int step = 1; step <= 400; step++) {
+      if (step % 150 == 20) {
+        executeSql("CALL muro.close_slices('sliced')");
+      } else if (step == 200) {
+        executeSql("CALL muro.drop_slices('sliced', 10)", "DELETE FROM plain WHERE day < 10");
+      }
+      String statement = createRandomStatement(random);
+      boolean isInBlock = random.nextInt(4) == 0;
+      assertThat(runStatement(statement.replace("@", "sliced"), isInBlock))
+          .as("step %d: %s", step, statement)
+          .isEqualTo(runStatement(statement.replace("@", "plain"), isInBlock));
+    }
+    assertThat(executeSql("SELECT * FROM sliced ORDER BY 1, 2"))
+        .isEqualTo(executeSql("SELECT * FROM plain ORDER BY 1, 2"));
+  }
+
+  private static String createRandomStatement(Random random) {
+    int owner = random.nextInt(3);
+    int id = random.nextInt(50);
+    int day = random.nextInt(40);
+    String row = "(%d, %d, %d, %d)".formatted(owner, id, day, id % 5);
+    String key = " WHERE owner_id = %d AND id = %d".formatted(owner, id);
+    return switch (random.nextInt(13)) {
+      case 0, 1 -> "INSERT INTO @ VALUES " + row;
+      case 2 -> "INSERT INTO @ VALUES %s, (%d, %d, 35, 0)".formatted(row, owner, day);
+      case 3 -> "COPY @ FROM STDIN\n%d\t%d\t%d\t1".formatted(owner, id, day);
+      case 4 ->
+          "INSERT INTO @ VALUES %s ON CONFLICT (owner_id, id) DO UPDATE SET day = excluded.day"
+              .formatted(row);
+      case 5 -> "UPDATE @ SET day = " + day + key + " RETURNING *";
+      case 6 -> "UPDATE @ SET id = " + day + key;
+      case 7 -> "DELETE FROM @ WHERE owner_id = %d AND day = %d".formatted(owner, day);
+      case 8 -> "SELECT * FROM @" + key;
+      case 9 -> "SELECT day FROM @ WHERE owner_id = %d ORDER BY day DESC LIMIT 7".formatted(owner);
+      case 10 ->
+          "SELECT * FROM @ WHERE owner_id = %d AND day >= %d ORDER BY day, id LIMIT 5"
+              .formatted(owner, day);
+      case 11 -> "SELECT * FROM @ WHERE code = %d ORDER BY 1, 2".formatted(id % 5);
+      default ->
+          "SELECT o.id, count(day) FROM owners o JOIN @ ON o.id = owner_id GROUP BY 1 ORDER BY 1";
+    };
+  }
+
+  /** Returns the rows or the SQLSTATE. The lines after the first are the input of a COPY. */
+  private List<String> runStatement(String sql, boolean isInBlock) throws Exception {
+    try {
+      executeSql(isInBlock ? "BEGIN" : "SELECT 1");
+      if (!sql.startsWith("COPY")) {
+        return executeSql(sql);
+      }
+      copyRows(sql.split(" ", -1)[1], sql.lines().skip(1));
+      return List.of();
+    } catch (SQLException e) {
+      return List.of(e.getSQLState());
+    } finally {
+      executeSql(isInBlock ? "COMMIT" : "SELECT 1");
+    }
+  }
+
+  private void copyRows(String target, Stream<String> lines) throws Exception {
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(
+            "COPY " + target + " FROM STDIN",
+            new StringReader(lines.collect(Collectors.joining("\n", "", "\n"))));
+  }
+}
