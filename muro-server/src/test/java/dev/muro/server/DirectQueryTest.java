@@ -160,6 +160,10 @@ class DirectQueryTest {
           "CREATE INDEX ON notes (parent, label DESC, rank)",
           "INSERT INTO parents SELECT generate_series(0, 11)");
       for (int step = 0; step < 60; step++) {
+        if (step == 30) {
+          TestCluster.executeSql(
+              admin, "ALTER TABLE notes SET (slice_column = rank, slice_bounds = '0.5, 1.2, 2')");
+        }
         TestCluster.executeSql(
             admin,
             """

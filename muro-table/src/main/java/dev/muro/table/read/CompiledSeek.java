@@ -6,6 +6,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.table.IndexKeys;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
@@ -54,6 +55,11 @@ public final class CompiledSeek {
   /** Null if the seek has no tail. */
   private final @Nullable SeekTail tail;
 
+  /**
+   * Whether only the tail can answer, since the rows lie in slices that the index does not name.
+   */
+  private final boolean needsTail;
+
   private final Part[] parts;
   private final BitSet deferredColumns = new BitSet();
 
@@ -70,7 +76,10 @@ public final class CompiledSeek {
     isPoint = index.unique() && keyLength == index.columns().size();
     readsParts = scan.readsParts();
     boolean isHinted = isPoint && index.kind() == IndexDescriptor.Kind.GLOBAL;
-    isCovering = !isHinted && index.coversColumns(table, scan.projection());
+    isCovering =
+        !isHinted
+            && !table.layout().isIndexSliced(index)
+            && index.coversColumns(table, scan.projection());
     ownKey = isHinted ? GlobalKeyCheck.compile(table, index) : null;
     parent =
         index.requiredEqualityColumns() > 0 && keyLength > 0 ? catalog.findParent(table) : null;
@@ -80,9 +89,13 @@ public final class CompiledSeek {
             ? GlobalKeyCheck.compile(
                 parent, parent.findUniqueIndex(parent.primaryKey()).orElseThrow())
             : null;
-    isSupported =
-        isHinted == (ownKey != null) && hasHintedParent == (parentKey != null) && canLocateParts();
     tail = isPoint ? null : SeekTail.compile(scan, keyLength, isCovering);
+    needsTail = !canLocateParts();
+    isSupported =
+        isHinted == (ownKey != null)
+            && hasHintedParent == (parentKey != null)
+            && !(hasHintedParent && parent != null && parent.layout().hasWholeSlices())
+            && (!needsTail || tail != null);
     if (!isCovering) {
       deferredColumns.or(scan.projection());
       deferredColumns.andNot(decodedColumns);
@@ -104,8 +117,7 @@ public final class CompiledSeek {
   }
 
   private boolean canLocateParts() {
-    if (table.layout().isIndexSliced(index)
-        || (parentKey != null && parent != null && parent.layout().hasWholeSlices())) {
+    if (table.layout().isIndexSliced(index)) {
       return false;
     }
     if (!readsParts || isCovering) {
@@ -170,6 +182,9 @@ public final class CompiledSeek {
       }
       position += range.hintedKey() != null && ownKey == null ? 1 : 0;
       ReadResult result = results.get(position);
+      if (needsTail && !result.isTail()) {
+        return null;
+      }
       if ((result.resumeSpan() != null && !result.isTail() && result.rows().size() < rowLimit)
           || matches.size() + result.rows().size() > MAX_ROW_COUNT) {
         execution.markOversized();
@@ -185,7 +200,7 @@ public final class CompiledSeek {
 
   /**
    * Appends the requests of {@code range}, and sets its element of {@code openRanges} unless it is
-   * empty. Returns false without a hint that it needs.
+   * empty. Returns false without a hint or a tail that it needs.
    */
   private boolean openRange(
       IndexRange range,
@@ -194,6 +209,12 @@ public final class CompiledSeek {
       SeekExecution execution,
       List<ReadRequest> requests,
       OpenRange[] openRanges) {
+    TailShape shape =
+        tail == null || !execution.servesTails() ? null : tail.findShape(range, rowLimit);
+    if (needsTail && shape == null) {
+      execution.markOversized();
+      return false;
+    }
     Bytes hintedKey = null;
     Bytes suffix = Bytes.EMPTY;
     if (ownKey != null) {
@@ -218,7 +239,9 @@ public final class CompiledSeek {
     if (parent != null && hintedKey != null) {
       requests.add(SeekExecution.createGet(StorageKeys.createKey(parent.id(), suffix)));
     }
-    if (span != null) {
+    if (span != null && shape != null && needsTail) {
+      requests.add(SeekTail.createRequest(shape, span));
+    } else if (span != null) {
       requests.add(
           new ReadRequest.Scan(
               span,
@@ -227,7 +250,7 @@ public final class CompiledSeek {
               SeekExecution.MAX_READ_BYTES,
               readsEntries() && !readsParts && !isCovering ? table.id() : ReadRequest.Scan.NO_ROWS,
               null,
-              tail == null || !execution.servesTails() ? null : tail.findShape(range, rowLimit)));
+              shape));
     } else if (ownKey != null) {
       appendRowRequests(suffix, 0, requests);
     } else if (readsEntries() || !readsParts) {

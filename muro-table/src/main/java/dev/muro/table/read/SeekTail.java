@@ -1,8 +1,13 @@
 package dev.muro.table.read;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.storage.cache.TailShape;
+import dev.muro.txn.api.ReadRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,25 +45,54 @@ final class SeekTail {
           new TailShape(
               List.of(entries), parentDepth, List.of(), scan.reverse(), 1, TailShape.WHOLE_VALUES));
     }
-    if (scan.readsParts() || table.layout().isSliced() || !hasRowsUnderParent(scan, keyLength)) {
+    if (!hasRowsUnderParent(scan, keyLength)) {
       return null;
     }
     List<TailShape.SortColumn> sortColumns = listSortColumns(table, index, keyLength);
     BitSet columns = (BitSet) scan.projection().clone();
     sortColumns.forEach(sortColumn -> columns.set(sortColumn.column()));
-    TailShape.Source rows =
-        new TailShape.Source(
-            table.id(), sortColumns.isEmpty() ? TailShape.NO_INDEX : index.keySpaceId());
-    return columns.length() >= Long.SIZE
+    List<TailShape.Source> sources = listSources(scan, keyLength, !sortColumns.isEmpty());
+    // Only the entries of column group 0 reach a tail.
+    return sources.isEmpty()
+            || table.layout().listGroups(columns).size() > 1
+            || columns.length() >= Long.SIZE
         ? null
         : new SeekTail(
             new TailShape(
-                List.of(rows),
+                sources,
                 parentDepth,
                 sortColumns,
                 scan.reverse(),
                 1,
                 columns.isEmpty() ? 0 : columns.toLongArray()[0]));
+  }
+
+  /** Returns none unless the slices, if any, follow one another in the order of the scan. */
+  private static List<TailShape.Source> listSources(
+      TableScan scan, int keyLength, boolean usesIndex) {
+    TableLayout layout = scan.table().layout();
+    IndexDescriptor index = scan.index();
+    if (!layout.isSliced()) {
+      return List.of(
+          new TailShape.Source(
+              scan.table().id(), usesIndex ? index.keySpaceId() : TailShape.NO_INDEX));
+    }
+    // During a rewrite, a slice can have rows of another one.
+    if (index.columns().get(keyLength) != layout.sliceColumn() || scan.table().isBeingRewritten()) {
+      return List.of();
+    }
+    List<TailShape.Source> sources = new ArrayList<>();
+    for (int slice = 0; slice < layout.slices().size(); slice++) {
+      boolean hasIndex =
+          usesIndex
+              && layout.isIndexSliced(index)
+              && layout.getIndexKeySpaceId(slice, index) != TableLayout.NOT_STORED;
+      sources.add(
+          new TailShape.Source(
+              layout.getKeySpaceId(slice, 0),
+              hasIndex ? layout.getIndexKeySpaceId(slice, index) : TailShape.NO_INDEX));
+    }
+    return scan.reverse() == index.descending().get(keyLength) ? sources : sources.reversed();
   }
 
   /** Returns whether the keys of the rows and of their index entries start with the same values. */
@@ -97,6 +131,16 @@ final class SeekTail {
       columns.add(new TailShape.SortColumn(column, index.descending().get(columns.size())));
     }
     return columns;
+  }
+
+  /**
+   * Returns a scan that only asks for the tail {@code shape} of the parent of {@code indexKeys}.
+   */
+  static ReadRequest createRequest(TailShape shape, Span indexKeys) {
+    Bytes prefix =
+        StorageKeys.createKey(
+            shape.sources().getFirst().keySpaceId(), StorageKeys.getSuffix(indexKeys.start()));
+    return new ReadRequest.Scan(Span.ofPrefix(prefix), false, 1, 1).withTail(shape);
   }
 
   /**
