@@ -15,6 +15,9 @@ public final class BytesWriter {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   /** From this length, immutable content is referenced instead of growing the buffer for it. */
   private static final int MIN_REFERENCED_BYTES = 1024;
 
@@ -56,6 +59,19 @@ public final class BytesWriter {
 
   public BytesWriter writeLong(long value) {
     return writeInt((int) (value >>> 32)).writeInt((int) value);
+  }
+
+  /** Writes the lowest {@code byteCount} bytes of {@code value}, up to eight. */
+  public BytesWriter writeLowBytes(long value, int byteCount) {
+    if (buffer.length - size >= Long.BYTES) {
+      LONG.set(buffer, size, value << (Long.SIZE - byteCount * Byte.SIZE));
+      size += byteCount;
+    } else {
+      for (int index = byteCount - 1; index >= 0; index--) {
+        writeByte((int) (value >> (index * Byte.SIZE)));
+      }
+    }
+    return this;
   }
 
   public BytesWriter writeDouble(double value) {

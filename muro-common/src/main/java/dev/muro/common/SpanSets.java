@@ -3,6 +3,7 @@ package dev.muro.common;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Set operations on span lists. Every result is normalized: sorted, disjoint and not adjacent. */
@@ -63,6 +64,23 @@ public final class SpanSets {
   /** Returns the keys that are in both {@code left} and {@code right}. */
   public static List<Span> intersect(List<Span> left, List<Span> right) {
     return subtract(left, subtract(left, right));
+  }
+
+  /**
+   * Returns the first index of {@code sorted}, whose spans are disjoint, that ends above {@code
+   * key}.
+   */
+  public static <T> int findFirstEndingAbove(List<T> sorted, Function<T, Span> getSpan, Bytes key) {
+    int low = 0;
+    for (int high = sorted.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (getSpan.apply(sorted.get(middle)).end().compareTo(key) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   /** Returns the element of {@code normalizedSpans} that contains {@code key}, or null. */

@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.cache.Tail;
 import dev.muro.storage.cache.TailShape;
+import dev.muro.storage.mvcc.DeletedRuns;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /**
    * Returns a reader for threads that serve many clients. It throws {@link ColdReadException}
-   * instead of waiting for the disk; a view must then do the read.
+   * instead of waiting for the disk or stepping over many deleted keys; a view must then do the
+   * read.
    */
   default StoreReader getNonBlockingReader() {
     return this;
@@ -42,7 +44,10 @@ public interface Store extends StoreReader, AutoCloseable {
     return getNonBlockingReader();
   }
 
-  /** Returns whether reads have lately waited for the disk. Only then does that reader throw. */
+  /**
+   * Returns whether reads have lately waited for the disk. Only then does the non-blocking reader
+   * refuse a read of a table file.
+   */
   default boolean isWaitingForDisk() {
     return false;
   }
@@ -78,6 +83,9 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** See {@link RowCache#createRemoteCache}. */
   RowCache createRemoteCache();
+
+  /** Returns the ranges that scans of this store itself may skip. */
+  DeletedRuns getDeletedRuns();
 
   /** Opens a view whose point reads and iterators fill the block cache. */
   StoreView openView();

@@ -199,9 +199,7 @@ public final class KeyCodec {
   }
 
   private static void writeBigEndian(BytesWriter writer, long value, int byteCount, int mask) {
-    for (int index = byteCount - 1; index >= 0; index--) {
-      writer.writeByte((int) (value >> (index * Byte.SIZE)) ^ mask);
-    }
+    writer.writeLowBytes(mask == 0 ? value : ~value, byteCount);
   }
 
   private static void writeString(BytesWriter writer, int tag, byte[] bytes, int mask) {

@@ -22,6 +22,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.cache.Tail;
 import dev.muro.storage.cache.TailShape;
+import dev.muro.storage.mvcc.DeletedRuns;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class MemoryStore implements Store {
   private static final String TEMPORARY_FILE_NAME = "store.tmp";
 
   private final Disk disk;
+  private final DeletedRuns deletedRuns = new DeletedRuns(() -> 0);
   private @Nullable RowCache rowCache;
   private @Nullable Runnable diskReadListener;
   private BooleanSupplier isColdRead = () -> false;
@@ -142,6 +144,12 @@ public final class MemoryStore implements Store {
     if (rowCache != null) {
       rowCache.recordWrite(batch);
     }
+    deletedRuns.recordWrite(batch);
+  }
+
+  @Override
+  public DeletedRuns getDeletedRuns() {
+    return deletedRuns;
   }
 
   @Override

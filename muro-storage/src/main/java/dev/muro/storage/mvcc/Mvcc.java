@@ -5,6 +5,7 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
@@ -90,12 +91,30 @@ public final class Mvcc {
       Direction direction,
       long maxRows,
       long maxBytes) {
+    DeletedRuns.Snapshot runs =
+        reader instanceof Store store ? store.getDeletedRuns().takeSnapshot() : null;
+    return scan(reader, runs, span, timestamp, direction, maxRows, maxBytes);
+  }
+
+  /** As above, and skips {@code runs}, which are of the time of {@code reader}. */
+  public static ScanResult scan(
+      StoreReader reader,
+      DeletedRuns.@Nullable Snapshot runs,
+      Span span,
+      long timestamp,
+      Direction direction,
+      long maxRows,
+      long maxBytes) {
     List<KeyValue> rows = new ArrayList<>();
     long newestTimestamp = 0;
     long byteCount = 0;
+    Span range = VersionCodec.getNewestRange(span);
+    Span remainder = null;
     try (HistoryCursor history = new HistoryCursor(reader, span);
         StoreIterator iterator =
-            reader.openIterator(VersionCodec.getNewestRange(span), direction)) {
+            runs == null
+                ? reader.openIterator(range, direction)
+                : new RunSkippingIterator(reader, runs, range, direction, timestamp)) {
       while (iterator.next()) {
         Bytes key = VersionCodec.decodeNewestKey(iterator.getKey());
         Bytes newest = iterator.getValue();
@@ -112,11 +131,15 @@ public final class Mvcc {
         }
         byteCount += key.length() + (value == null ? newest.length() : value.length());
         if (rows.size() >= maxRows || byteCount >= maxBytes) {
-          return new ScanResult(rows, getRemainder(span, key, direction), newestTimestamp);
+          remainder = getRemainder(span, key, direction);
+          break;
         }
       }
+      if (iterator instanceof RunSkippingIterator skipping) {
+        newestTimestamp = Math.max(newestTimestamp, skipping.getSkippedTimestamp());
+      }
     }
-    return new ScanResult(rows, null, newestTimestamp);
+    return new ScanResult(rows, remainder, newestTimestamp);
   }
 
   /**

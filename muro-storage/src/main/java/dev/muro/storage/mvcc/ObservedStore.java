@@ -181,6 +181,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public DeletedRuns getDeletedRuns() {
+    return store.getDeletedRuns();
+  }
+
+  @Override
   public StoreView openView() {
     return store.openView();
   }

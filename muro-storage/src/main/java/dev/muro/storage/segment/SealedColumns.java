@@ -1,7 +1,6 @@
 package dev.muro.storage.segment;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.types.ValueSink;
 import java.util.ArrayList;
@@ -27,7 +26,11 @@ public final class SealedColumns implements AutoCloseable {
   private final List<SegmentBlock> blocks = new ArrayList<>();
   private final List<Rows> loadedRows = new ArrayList<>();
   private final long[] numbers = new long[BlockBuilder.MAX_ROW_COUNT];
-  private final BytesWriter buffer = new BytesWriter();
+  private final int[] rowIndexes = new int[BlockBuilder.MAX_ROW_COUNT];
+
+  /** The tags and the numbers of a block's keys. */
+  private long[] keyCells = {};
+
   private int rowCount;
 
   /**
@@ -94,13 +97,15 @@ public final class SealedColumns implements AutoCloseable {
   /** Appends the user keys of the loaded rows. */
   public void readKeys(KeySink sink) {
     for (Rows rows : loadedRows) {
-      rows.block().readUserKeys(rows.start(), rows.end(), sink, buffer);
+      int capacity = 2 * rows.block().getKeyCellCount();
+      keyCells = keyCells.length < capacity ? new long[capacity] : keyCells;
+      rows.block().readUserKeys(rows.start(), rows.end(), sink, keyCells, rowIndexes);
     }
   }
 
   public long estimateHeapBytes() {
     return blocks.stream().mapToLong(SegmentBlock::estimateHeapBytes).sum()
-        + buffer.getBuffer().length;
+        + (long) Long.BYTES * keyCells.length;
   }
 
   @Override

@@ -89,6 +89,10 @@ final class SegmentBlock implements AutoCloseable {
     }
   }
 
+  int getKeyCellCount() {
+    return keyColumnCount * rowCount;
+  }
+
   int getRowCount() {
     return rowCount;
   }
@@ -217,37 +221,46 @@ final class SegmentBlock implements AutoCloseable {
 
   /**
    * Passes the keys of the rows {@code start} to {@code end} to {@code sink}, without their section
-   * byte. Each key is built in {@code buffer} from the first cell in which it differs from the
-   * last.
+   * byte. Each key is built from the first cell in which it differs from the last. The two arrays
+   * are buffers.
    */
-  void readUserKeys(int start, int end, SealedColumns.KeySink sink, BytesWriter buffer) {
+  void readUserKeys(
+      int start, int end, SealedColumns.KeySink sink, long[] cells, int[] firstChangedColumns) {
+    int count = end - start;
     int[] cellOffsets = new int[keyColumnCount];
-    int[] lastTags = new int[keyColumnCount];
-    long[] lastNumbers = new long[keyColumnCount];
-    int firstVaryingColumn = 0;
-    while (firstVaryingColumn < keyColumnCount
-        && tags[firstVaryingColumn].isConstant()
-        && numbers[firstVaryingColumn].isConstant()) {
-      firstVaryingColumn++;
+    Arrays.fill(firstChangedColumns, 0, count, keyColumnCount);
+    for (int column = keyColumnCount - 1; column >= 0; column--) {
+      decodeChanges(
+          tags[column], start, end, cells, 2 * column * count, column, firstChangedColumns);
+      decodeChanges(
+          numbers[column],
+          start,
+          end,
+          cells,
+          (2 * column + 1) * count,
+          column,
+          firstChangedColumns);
     }
-    buffer.clear();
-    for (int row = start; row < end; row++) {
-      boolean isChanged = row == start;
-      for (int column = isChanged ? 0 : firstVaryingColumn; column < keyColumnCount; column++) {
-        int tag = (int) tags[column].get(row);
-        long number = numbers[column].get(row);
-        if (!isChanged && (number != lastNumbers[column] || tag != lastTags[column])) {
-          isChanged = true;
-          buffer.truncate(cellOffsets[column]);
-        }
-        if (isChanged) {
-          cellOffsets[column] = buffer.size();
-          lastTags[column] = tag;
-          lastNumbers[column] = number;
-          writeCell(buffer, tag, number);
-        }
+    firstChangedColumns[0] = 0;
+    for (int index = 0; index < count; index++) {
+      output.truncate(cellOffsets[firstChangedColumns[index]]);
+      for (int column = firstChangedColumns[index]; column < keyColumnCount; column++) {
+        cellOffsets[column] = output.size();
+        int tagIndex = 2 * column * count + index;
+        writeCell(output, (int) cells[tagIndex], cells[tagIndex + count]);
       }
-      sink.appendKey(buffer.getBuffer(), 1, buffer.size() - 1);
+      sink.appendKey(output.getBuffer(), 1, output.size() - 1);
+    }
+  }
+
+  /**
+   * Copies rows of {@code values}, and notes {@code column} for each that differs from the last.
+   */
+  private static void decodeChanges(
+      PackedLongs values, int start, int end, long[] cells, int offset, int column, int[] changes) {
+    values.copyRows(start, end, cells, offset);
+    for (int index = values.isConstant() ? end : 1; index < end - start; index++) {
+      changes[index] = cells[offset + index] == cells[offset + index - 1] ? changes[index] : column;
     }
   }
 

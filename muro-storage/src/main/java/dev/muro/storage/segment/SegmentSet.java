@@ -82,15 +82,6 @@ final class SegmentSet {
   }
 
   private int findFirstEndingAbove(Bytes key) {
-    int low = 0;
-    for (int high = extents.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (extents.get(middle).range().end().compareTo(key) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return SpanSets.findFirstEndingAbove(extents, Extent::range, key);
   }
 }

@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.ColdReadException;
+import dev.muro.storage.Direction;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreContract;
 import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.WriteBatch;
+import dev.muro.storage.mvcc.KeyValue;
+import dev.muro.storage.mvcc.Mvcc;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -73,6 +81,26 @@ final class RocksStoreTest extends StoreContract {
       }
     }
     return sizes;
+  }
+
+  @Test
+  void nonBlockingScanDoesNotStepOverManyDeletionMarkers(@TempDir Path storeDirectory) {
+    try (RocksStore store = RocksStore.open(storeDirectory)) {
+      WriteBatch batch = store.createBatch();
+      for (int row = 0; row < 50_000; row++) {
+        batch.delete(Bytes.of(StoreKeys.NEWEST_VERSION_SECTION, 1, row >> 8, row));
+      }
+      Mvcc.put(batch, Bytes.of(2), 1, Bytes.of(7));
+      store.write(batch);
+      store.drainBuffer();
+      Function<StoreReader, List<KeyValue>> scan =
+          reader -> Mvcc.scan(reader, Span.ALL, 1, Direction.FORWARD, 1, 1000).rows();
+      assertThatThrownBy(() -> scan.apply(store.getNonBlockingReader()))
+          .isInstanceOf(ColdReadException.class);
+      for (int round = 0; round < 3; round++) {
+        assertThat(scan.apply(store)).containsExactly(new KeyValue(Bytes.of(2), Bytes.of(7)));
+      }
+    }
   }
 
   @Test

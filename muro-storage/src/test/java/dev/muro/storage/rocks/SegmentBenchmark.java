@@ -1,33 +1,34 @@
 package dev.muro.storage.rocks;
 
-import java.math.BigDecimal;
-import java.util.BitSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
-import dev.muro.types.DateTimes;
+import dev.muro.common.Span;
 import dev.muro.storage.Direction;
-import dev.muro.types.KeyCodec;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import dev.muro.types.RowCodec;
+import dev.muro.storage.mvcc.VersionCodec;
 import dev.muro.storage.segment.SealedColumns;
 import dev.muro.storage.segment.SealedRange;
 import dev.muro.storage.segment.SegmentLimits;
 import dev.muro.storage.segment.SegmentSealer;
-import dev.muro.common.Span;
-import java.util.SplittableRandom;
-import dev.muro.storage.StoreReader;
-import dev.muro.storage.StoreView;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
+import dev.muro.types.DateTimes;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
 import dev.muro.types.ValueSink;
-import dev.muro.storage.mvcc.VersionCodec;
-import dev.muro.storage.WriteBatch;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints the size of a few months of postings and the CPU time of their reads, in RocksDB and in
@@ -64,7 +65,9 @@ class SegmentBenchmark {
             for (int month = 0; month < MONTH_COUNT; month++) {
               for (Span rest = getMonthRange(month); !rest.isEmpty(); ) {
                 SegmentSealer.Result result =
-                    store.createSealer().trySealPrefix(rest, SegmentLimits.DEFAULT, SegmentSealer.Worker.DIRECT);
+                    store
+                        .createSealer()
+                        .trySealPrefix(rest, SegmentLimits.DEFAULT, SegmentSealer.Worker.DIRECT);
                 rest = new Span(result.range().end(), rest.end());
               }
             }
@@ -82,7 +85,10 @@ class SegmentBenchmark {
     WriteBatch batch = store.createBatch();
     for (int account = 0; account < ACCOUNT_COUNT; account++) {
       boolean isNewCustomer = account == 0 || random.nextInt(5) < 2;
-      customerIds[account] = account == 0 ? 0 : customerIds[account - 1] + (isNewCustomer ? 1 + random.nextInt(80) : 0);
+      customerIds[account] =
+          account == 0
+              ? 0
+              : customerIds[account - 1] + (isNewCustomer ? 1 + random.nextInt(80) : 0);
       accountIds[account] = random.nextLong(30_000_000);
       for (int index = 0; index < 11; index++) {
         long offsetMicros = random.nextLong(MONTH_COUNT * MONTH_MICROS);
@@ -115,16 +121,23 @@ class SegmentBenchmark {
   }
 
   private static Span getMonthRange(int month) {
-    return VersionCodec.getNewestRange(Span.ofPrefix(new BytesWriter().writeInt(300 + month).toBytes()));
+    return VersionCodec.getNewestRange(
+        Span.ofPrefix(new BytesWriter().writeInt(300 + month).toBytes()));
   }
 
   private void measureReads(RocksStore store, String name) {
-    System.out.printf("%s: %.1f bytes per row%n", name, (double) store.estimateSizeBytes(ALL_ROWS) / rowCount);
+    System.out.printf(
+        "%s: %.1f bytes per row%n", name, (double) store.estimateSizeBytes(ALL_ROWS) / rowCount);
     for (int round = 0; round < 3; round++) {
       try (StoreView view = store.openView()) {
-        measureWork(name + ", an account's rows of all months", READ_COUNT, () -> readAccounts(view));
-        measureWork(name + ", an absent key above all", READ_COUNT, () -> readAbsentKeys(view, MONTH_COUNT));
-        measureWork(name + ", an absent key among others", READ_COUNT, () -> readAbsentKeys(view, 0));
+        measureWork(
+            name + ", an account's rows of all months", READ_COUNT, () -> readAccounts(view));
+        measureWork(
+            name + ", an absent key above all",
+            READ_COUNT,
+            () -> readAbsentKeys(view, MONTH_COUNT));
+        measureWork(
+            name + ", an absent key among others", READ_COUNT, () -> readAbsentKeys(view, 0));
       }
     }
   }
@@ -134,7 +147,10 @@ class SegmentBenchmark {
       int account = random.nextInt(ACCOUNT_COUNT);
       for (int month = 0; month < MONTH_COUNT; month++) {
         Span span = Span.ofPrefix(encodePrefix(month, account));
-        checksum += Mvcc.scan(reader, span, Mvcc.MAX_TIMESTAMP, Direction.FORWARD, 100, 1 << 20).rows().size();
+        checksum +=
+            Mvcc.scan(reader, span, Mvcc.MAX_TIMESTAMP, Direction.FORWARD, 100, 1 << 20)
+                .rows()
+                .size();
       }
     }
   }
@@ -155,7 +171,10 @@ class SegmentBenchmark {
           sealed != null;
           sealed = view.findSealedRange(new Span(sealed.range().end(), ALL_ROWS.end()))) {
         for (Span rest = sealed.range(); !rest.isEmpty(); ) {
-          rest = new Span(columns.loadRows(sealed.file(), rest, Mvcc.MAX_TIMESTAMP, new BitSet()), rest.end());
+          rest =
+              new Span(
+                  columns.loadRows(sealed.file(), rest, Mvcc.MAX_TIMESTAMP, new BitSet()),
+                  rest.end());
           columns.readColumn(0, sink);
           columns.readColumn(3, sink);
           if (readsKeys) {

@@ -3,6 +3,7 @@ package dev.muro.txn.server.read;
 import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.mvcc.DeletedRuns;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.Request;
@@ -74,7 +75,8 @@ final class SnapshotExecutor {
     boolean isLargeScan = !reads.isEmpty() && isBulkScan(reads.getFirst());
     if (!isLargeScan && reads.size() <= MAX_INLINE_READ_COUNT) {
       VersionReader reader =
-          new VersionReader(store.getMemoryReader(), timestamp, MAX_INLINE_SCAN_BYTES);
+          new VersionReader(store.getMemoryReader(), timestamp, MAX_INLINE_SCAN_BYTES)
+              .skipDeletedRuns(store.getDeletedRuns().takeSnapshot());
       List<ReadResult> results = reader.tryReadAll(reads);
       if (results != null) {
         finish.accept(reader, results);
@@ -82,8 +84,10 @@ final class SnapshotExecutor {
       }
       isLargeScan = reader.isTruncated();
     }
+    DeletedRuns.Snapshot deletedRuns = store.getDeletedRuns().takeSnapshot();
     StoreView view = isLargeScan ? store.openScanView() : store.openView();
-    VersionReader reader = new VersionReader(view, timestamp, MAX_SCAN_BYTES);
+    VersionReader reader =
+        new VersionReader(view, timestamp, MAX_SCAN_BYTES).skipDeletedRuns(deletedRuns);
     group
         .node()
         .offloadRead(

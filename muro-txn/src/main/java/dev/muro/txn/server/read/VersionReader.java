@@ -6,6 +6,7 @@ import dev.muro.storage.Direction;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.cache.Tail;
 import dev.muro.storage.cache.TailShape;
+import dev.muro.storage.mvcc.DeletedRuns;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.storage.mvcc.ScanResult;
@@ -37,12 +38,19 @@ public final class VersionReader {
   private long newestTimestamp;
   private long pointReadBytes;
   private boolean truncated;
+  private DeletedRuns.@Nullable Snapshot deletedRuns;
 
   public VersionReader(StoreReader store, long timestamp, long scanBudgetBytes) {
     this.store = store;
     this.timestamp = timestamp;
     this.scanBudgetBytes = scanBudgetBytes;
     this.remainingScanBytes = scanBudgetBytes;
+  }
+
+  /** Makes the scans skip {@code runs}, which are of the time of this reader's store. */
+  VersionReader skipDeletedRuns(DeletedRuns.Snapshot runs) {
+    deletedRuns = runs;
+    return this;
   }
 
   public List<ReadResult> readAll(List<ReadRequest> requests) {
@@ -132,7 +140,10 @@ public final class VersionReader {
     long maxBytes = Math.min(scan.maxBytes(), remainingScanBytes);
     Direction direction = scan.reverse() ? Direction.REVERSE : Direction.FORWARD;
     ScanResult result =
-        Mvcc.scan(source, scan.span(), timestamp, direction, scan.maxRows(), maxBytes);
+        deletedRuns == null
+            ? Mvcc.scan(source, scan.span(), timestamp, direction, scan.maxRows(), maxBytes)
+            : Mvcc.scan(
+                source, deletedRuns, scan.span(), timestamp, direction, scan.maxRows(), maxBytes);
     newestTimestamp = Math.max(newestTimestamp, result.newestTimestamp());
     List<KeyValue> rows = new ArrayList<>(result.rows().size());
     for (var row : result.rows()) {
