@@ -148,8 +148,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   Connection connect(int nodeIndex) throws SQLException {
+    return connectWithOptions(nodeIndex, "");
+  }
+
+  /** Connects with {@code options}, the query string of the driver's URL. */
+  Connection connectWithOptions(int nodeIndex, String options) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + HOST + ":" + ports[3 * nodeIndex] + "/muro", "muro", password);
+        "jdbc:postgresql://" + HOST + ":" + ports[3 * nodeIndex] + "/muro?" + options,
+        "muro",
+        password);
   }
 
   SqlClient connectClient(int nodeIndex) throws SQLException {

@@ -6,6 +6,8 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.ResultTypeChangedException;
 import dev.muro.pgwire.protocol.SessionMemory;
+import dev.muro.sql.BindException;
+import dev.muro.sql.SqlSyntaxException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.LiteralContext;
@@ -33,6 +35,12 @@ final class ClientStatement {
 
   /** Null for an empty query. */
   private final @Nullable ParsedStatement parsed;
+
+  /** The text as the client has sent it, if {@link #parsed} is that of a template. */
+  private @Nullable String literalText;
+
+  /** The values of the template's parameters, which the client does not see. */
+  private @Nullable Object @Nullable [] literalValues;
 
   private final TransactionController transactions;
 
@@ -68,13 +76,21 @@ final class ClientStatement {
       @Nullable ParsedStatement parsed,
       List<Integer> declaredOids,
       TransactionController transactions) {
+    this(parsed, declaredOids, ParameterCodec.resolveTypes(declaredOids), transactions);
+  }
+
+  private ClientStatement(
+      @Nullable ParsedStatement parsed,
+      List<Integer> declaredOids,
+      List<SqlType> declaredTypes,
+      TransactionController transactions) {
     this.transactions = transactions;
     this.parsed = parsed;
 
     checkpointNumber = transactions.getCheckpointNumber();
     preparedPath = getSessionPath();
     this.declaredOids = declaredOids;
-    declaredTypes = ParameterCodec.resolveTypes(declaredOids);
+    this.declaredTypes = declaredTypes;
     if (parsed == null || parsed.getSyntax() instanceof Statement.SessionStatement) {
       parameterTypes = declaredTypes;
       resultColumns =
@@ -89,6 +105,57 @@ final class ClientStatement {
       parameterTypes = prepared.getParameterTypes();
       resultColumns = prepared.getResultColumns();
     }
+  }
+
+  /**
+   * Prepares {@code parsed}, which has no declared parameters and is not kept under a name. It uses
+   * the template of {@code parsed} unless that fails, so all errors are those of the literals.
+   */
+  static ClientStatement prepareUnnamed(
+      ParsedStatement parsed,
+      TransactionController transactions,
+      Supplier<EvaluationContext> contexts) {
+    QueryTemplate.Arguments arguments = parsed.findArguments();
+    ClientStatement template =
+        arguments == null ? null : tryPrepareTemplate(arguments, transactions);
+    if (arguments != null && template != null) {
+      template.literalValues =
+          ParameterCodec.tryParseLiterals(
+              arguments.values(), template.parameterTypes, contexts.get());
+      if (template.literalValues != null) {
+        template.literalText = parsed.getText();
+        // The values have been converted to these types.
+        template.areTypesExposed = true;
+        return template;
+      }
+    }
+    ClientStatement statement = new ClientStatement(parsed, List.of(), transactions);
+    if (arguments != null && template == null) {
+      arguments.member().isRejected = true;
+    }
+    return statement;
+  }
+
+  private static @Nullable ClientStatement tryPrepareTemplate(
+      QueryTemplate.Arguments arguments, TransactionController transactions) {
+    QueryTemplate.Member member = arguments.member();
+    try {
+      ClientStatement template =
+          new ClientStatement(member.parsed, List.of(), member.declaredTypes, transactions);
+      // The engine recognizes some queries of the catalog by their literals.
+      PreparedStatement prepared = Objects.requireNonNull(template.prepared);
+      return (prepared.needsAdmission() || prepared.usesRelationsOrRoutines())
+              && ParameterCodec.areSelfContained(template.parameterTypes)
+          ? template
+          : null;
+    } catch (BindException | SqlSyntaxException _) {
+      return null;
+    }
+  }
+
+  /** Returns the values of all parameters if they stand for literals, or else null. */
+  @Nullable Object @Nullable [] findLiteralValues() {
+    return literalValues;
   }
 
   /** Makes the time literals keep the values that they have in the supplied context. */
@@ -126,6 +193,11 @@ final class ClientStatement {
     return parsed;
   }
 
+  /** Returns the types of {@link #findLiteralValues}. */
+  List<SqlType> getLiteralTypes() {
+    return parameterTypes;
+  }
+
   List<SqlType> getParameterTypes() {
     for (SqlType type : parameterTypes) {
       if (type.enumType() != null || type.rowType() != null) {
@@ -140,7 +212,7 @@ final class ClientStatement {
 
   /** Returns the parameters' OIDs for a Describe message. A declared domain keeps its own. */
   List<Integer> describeParameters() {
-    List<SqlType> types = getParameterTypes();
+    List<SqlType> types = literalValues == null ? getParameterTypes() : List.of();
     areTypesExposed = true;
     return IntStream.range(0, types.size())
         .mapToObj(
@@ -155,6 +227,10 @@ final class ClientStatement {
 
   /** Returns the types of the values that a Bind message supplies in {@code formats}. */
   List<SqlType> getBindTypes(FormatCodes formats) {
+    if (literalValues != null) {
+      formats.checkCount(0, "parameters");
+      return List.of();
+    }
     formats.checkCount(parameterTypes.size(), "parameters");
     for (int index = 0; index < parameterTypes.size() && !areTypesExposed; index++) {
       areTypesExposed =
@@ -263,7 +339,7 @@ final class ClientStatement {
   }
 
   String getText() {
-    return parsed == null ? "" : parsed.getSource().text().sql();
+    return literalText != null ? literalText : parsed == null ? "" : parsed.getText();
   }
 
   /** Returns what the client knows of {@code columns}, which excludes the labels of enums. */

@@ -1,10 +1,11 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.PreparedStatement;
-import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.protocol.DataRowWriter;
+import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.MessageWriter;
+import dev.muro.sql.ast.Statement;
 import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
@@ -28,44 +29,83 @@ record DirectQueries(
       ClientStatement statement,
       List<SqlType> types,
       @Nullable Object[] parameters) {
-    SessionState state = transactions.getState();
     int bindPosition = batch.getPosition();
     int executePosition = batch.getStepCount() - 2;
-    if (state.status() != SessionState.Status.NO_BLOCK
-        || transactions.hasEngineTransaction()
-        || state.settings().confirmsReads()
-        || !state.settings().getMaxStaleness().isZero()
-        || !endsTransaction(bind.portalName(), bindPosition, executePosition)) {
-      return false;
-    }
-    PreparedStatement prepared = statement.findCurrentPrepared();
-    List<ResultColumn> columns = statement.getResultColumns().orElse(null);
-    if (prepared == null
-        || columns == null
-        || !prepared.isReadOnly()
-        || !prepared.getParameterTypes().equals(types)) {
+    PreparedStatement prepared =
+        endsTransaction(bind.portalName(), bindPosition, executePosition)
+            ? findDirectQuery(statement, types)
+            : null;
+    if (prepared == null) {
       return false;
     }
     int outputBytes = writer.getBufferedBytes();
     writer.writeEmptyMessage(MessageWriter.EmptyMessage.BIND_COMPLETE);
     if (executePosition > bindPosition + 1) {
-      writer.writeRowDescription(columns, bind.resultFormats());
+      writer.writeRowDescription(statement.getResultColumns().orElseThrow(), bind.resultFormats());
     }
     // An error from here on belongs to the Execute message.
     batch.setPosition(executePosition);
+    if (!tryWriteResult(statement, prepared, parameters, bind.resultFormats(), outputBytes)) {
+      batch.setPosition(bindPosition);
+      return false;
+    }
+    return true;
+  }
+
+  /** As {@link #tryExecute}, for the running statement of a simple query. */
+  boolean tryExecuteSimple(
+      ClientStatement statement, List<SqlType> types, @Nullable Object[] parameters) {
+    PreparedStatement prepared =
+        statement.getSyntax() instanceof Statement.Select && !batch.isInMultiStatementQuery()
+            ? findDirectQuery(statement, types)
+            : null;
+    if (prepared == null) {
+      return false;
+    }
+    int outputBytes = writer.getBufferedBytes();
+    writer.writeRowDescription(statement.getResultColumns().orElseThrow(), FormatCodes.ALL_TEXT);
+    return tryWriteResult(statement, prepared, parameters, FormatCodes.ALL_TEXT, outputBytes);
+  }
+
+  /** Returns null unless the session and the statement allow a direct execution. */
+  private @Nullable PreparedStatement findDirectQuery(
+      ClientStatement statement, List<SqlType> types) {
+    SessionState state = transactions.getState();
+    if (state.status() != SessionState.Status.NO_BLOCK
+        || transactions.hasEngineTransaction()
+        || state.settings().confirmsReads()
+        || !state.settings().getMaxStaleness().isZero()) {
+      return null;
+    }
+    PreparedStatement prepared = statement.findCurrentPrepared();
+    return prepared != null
+            && statement.getResultColumns().isPresent()
+            && prepared.isReadOnly()
+            && prepared.getParameterTypes().equals(types)
+        ? prepared
+        : null;
+  }
+
+  /** Writes the rows and the tag, or truncates the output to {@code outputBytes}. */
+  private boolean tryWriteResult(
+      ClientStatement statement,
+      PreparedStatement prepared,
+      @Nullable Object[] parameters,
+      FormatCodes formats,
+      int outputBytes) {
+    SessionState state = transactions.getState();
     Instant startTime = transactions.getStartTime();
     executor.getTracker().recordStatement(state, startTime, startTime, statement.getText());
     executor.admitExecution(prepared);
     DataRowWriter rows =
         writer.createRowWriter(
-            columns,
-            bind.resultFormats(),
+            statement.getResultColumns().orElseThrow(),
+            formats,
             state.settings().getTimeZone(),
             PortalExecutor.MAX_BUFFERED_OUTPUT_BYTES);
     if (!prepared.tryExecuteDirectly(
         statement.applyLiteralContext(executor.createContext(parameters, startTime)), rows)) {
       writer.truncate(outputBytes);
-      batch.setPosition(bindPosition);
       return false;
     }
     statement.recordExecution(AttemptOutcome.COMMITTED);

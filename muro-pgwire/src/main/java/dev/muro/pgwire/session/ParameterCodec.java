@@ -57,6 +57,33 @@ final class ParameterCodec {
     return values;
   }
 
+  /** Returns whether values of {@code types} are parsed without the catalog and its checks. */
+  static boolean areSelfContained(List<SqlType> types) {
+    for (SqlType type : types) {
+      if (type.containsDomain()
+          || type.rowType() != null
+          || type.kind().isArray()
+          || type.kind().isNamedOid()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns null if one of {@code literals} is no value of its type. */
+  static @Nullable Object @Nullable [] tryParseLiterals(
+      List<String> literals, List<SqlType> types, EvaluationContext context) {
+    @Nullable Object[] values = new Object[literals.size()];
+    try {
+      for (int index = 0; index < values.length; index++) {
+        values[index] = TextFormat.parse(literals.get(index), types.get(index), context);
+      }
+      return values;
+    } catch (MuroException _) {
+      return null;
+    }
+  }
+
   /** Returns the parameters of {@code portal} as values of {@code types}, which may be newer. */
   static @Nullable Object[] convertValues(Portal portal, List<SqlType> types) {
     if (types.equals(portal.getParameterTypes())) {

@@ -39,8 +39,11 @@ final class ParsedStatement {
   private final Engine engine;
   private final LongConsumer growthListener;
 
-  /** Null after {@link #discardTree}. */
+  /** Null after {@link #discardTree}, and with {@link #arguments} until it is needed. */
   private @Nullable SourceStatement source;
+
+  /** Present if a statement of a template can run in place of this one. */
+  private final QueryTemplate.@Nullable Arguments arguments;
 
   /** Newest first. Concurrent updates may lose a variant, which is then prepared again. */
   private volatile List<Variant> variants = List.of();
@@ -52,16 +55,42 @@ final class ParsedStatement {
     this.sql = source.text().sql();
     this.sqlLength = sql.length();
     this.engine = engine;
+    this.arguments = null;
   }
 
+  /** Creates a statement of one session, which has the shape of a template. */
+  ParsedStatement(String sql, QueryTemplate.Arguments arguments, Engine engine) {
+    this.growthListener = _ -> {};
+    this.sql = sql;
+    this.sqlLength = sql.length();
+    this.engine = engine;
+    this.arguments = arguments;
+  }
+
+  /** Returns null unless a template may run in place of this statement. */
+  QueryTemplate.@Nullable Arguments findArguments() {
+    return arguments == null || arguments.member().isRejected ? null : arguments;
+  }
+
+  /** Returns the syntax tree, which for a query or a write may have parameters for its literals. */
   Statement getSyntax() {
-    return getSource().syntax();
+    return arguments == null ? getSource().syntax() : arguments.member().parsed.getSyntax();
+  }
+
+  String getText() {
+    return arguments == null ? getSource().text().sql() : sql;
+  }
+
+  List<String> listTruncatedIdentifiers() {
+    return arguments == null ? getSource().truncatedIdentifiers() : List.of();
   }
 
   SourceStatement getSource() {
     if (source == null) {
       String text =
-          Objects.requireNonNull(ownerMemory).reloadStatement(sqlLength, this::restoreText);
+          arguments != null
+              ? sql
+              : Objects.requireNonNull(ownerMemory).reloadStatement(sqlLength, this::restoreText);
       source = SqlParser.parseWithText(text).getFirst();
     }
     return source;

@@ -369,7 +369,7 @@ public final class Session {
   }
 
   private void expandQuery(String sql) {
-    List<ParsedStatement> statements = statementCache.parse(sql);
+    List<ParsedStatement> statements = statementCache.parseUnnamed(sql);
     if (statements.isEmpty()) {
       writer.writeEmptyMessage(EmptyMessage.EMPTY_QUERY_RESPONSE);
     } else {
@@ -380,18 +380,24 @@ public final class Session {
   private void executeSimpleStatement(ParsedStatement parsed) {
     admitStep(parsed.getSyntax());
     reportTruncations(parsed);
-    ClientStatement statement = new ClientStatement(parsed, List.of(), transactions);
-    if (!statement.getParameterTypes().isEmpty()) {
+    ClientStatement statement =
+        ClientStatement.prepareUnnamed(parsed, transactions, this::createLiteralContext);
+    @Nullable Object[] values =
+        Objects.requireNonNullElse(statement.findLiteralValues(), NO_PARAMETERS);
+    List<SqlType> types = statement.getLiteralTypes();
+    if (types.size() != values.length) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+    }
+    objects.getStatements().remove(UNNAMED);
+    if (directQueries.tryExecuteSimple(statement, types, values)) {
+      return;
     }
     FormatCodes formats =
         parsed.getSyntax() instanceof Statement.Fetch fetch
                 && objects.getPortal(fetch.cursorName()).getDeclaration() != null
             ? objects.getPortal(fetch.cursorName()).getResultFormats()
             : FormatCodes.ALL_TEXT;
-    Portal portal =
-        new Portal(objects.allocatePortalNumber(), statement, List.of(), NO_PARAMETERS, formats);
-    objects.getStatements().remove(UNNAMED);
+    Portal portal = new Portal(objects.allocatePortalNumber(), statement, types, values, formats);
     objects.addPortal(UNNAMED, portal);
     executor.executePortal(portal, 0, true);
     objects.removePortal(UNNAMED);
@@ -403,7 +409,7 @@ public final class Session {
     } else {
       objects.checkRoomForStatement(parse.statementName(), parse.sql());
     }
-    List<ParsedStatement> statements = statementCache.parse(parse.sql());
+    List<ParsedStatement> statements = statementCache.parseMessage(parse);
     if (statements.size() > 1) {
       throw new MuroException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -411,15 +417,21 @@ public final class Session {
     ParsedStatement parsed = statements.isEmpty() ? null : statements.getFirst();
     admitStep(parsed == null ? null : parsed.getSyntax());
     statements.forEach(this::reportTruncations);
-    ClientStatement statement = new ClientStatement(parsed, parse.parameterOids(), transactions);
-    statement.captureLiteralContext(
-        () -> executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
+    ClientStatement statement =
+        parsed != null && parsed.findArguments() != null
+            ? ClientStatement.prepareUnnamed(parsed, transactions, this::createLiteralContext)
+            : new ClientStatement(parsed, parse.parameterOids(), transactions);
+    statement.captureLiteralContext(this::createLiteralContext);
     objects.addStatement(parse.statementName(), statement);
     writer.writeEmptyMessage(EmptyMessage.PARSE_COMPLETE);
   }
 
+  private EvaluationContext createLiteralContext() {
+    return executor.createContext(NO_PARAMETERS, transactions.getStartTime());
+  }
+
   private void reportTruncations(ParsedStatement parsed) {
-    List<String> identifiers = parsed.getSource().truncatedIdentifiers();
+    List<String> identifiers = parsed.listTruncatedIdentifiers();
     if (identifiers.isEmpty() || !transactions.getState().settings().admitsSeverity("NOTICE")) {
       return;
     }
@@ -439,7 +451,7 @@ public final class Session {
     ClientStatement statement = objects.getStatements().get(bind.statementName());
     admitStep(statement.getSyntax());
     List<SqlType> types = statement.getBindTypes(bind.parameterFormats());
-    EvaluationContext context = executor.createContext(NO_PARAMETERS, transactions.getStartTime());
+    EvaluationContext context = createLiteralContext();
     @Nullable Object[] parameters;
     try {
       parameters = ParameterCodec.decodeValues(bind, types, context);
@@ -457,6 +469,11 @@ public final class Session {
             .getCurrentPrepared(statement.getSessionPath())
             .createParameterError(rejection);
       }
+    }
+    @Nullable Object[] literalValues = statement.findLiteralValues();
+    if (literalValues != null) {
+      types = statement.getLiteralTypes();
+      parameters = literalValues;
     }
     if (statement.getResultColumns().isPresent()) {
       bind.resultFormats().checkCount(statement.getResultColumns().get().size(), "result columns");

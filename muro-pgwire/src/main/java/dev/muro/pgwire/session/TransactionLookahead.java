@@ -7,6 +7,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.sql.BindException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SearchPath;
 import java.time.Duration;
@@ -216,7 +217,7 @@ final class TransactionLookahead {
   private boolean canFail(FrontendMessage message) {
     return switch (message) {
       case FrontendMessage.Parse parse -> {
-        List<ParsedStatement> statements = cache.parse(parse.sql());
+        List<ParsedStatement> statements = cache.parseMessage(parse);
         String name = parse.statementName();
         yield statements.size() != 1
             || !(statements.getFirst().getSyntax() instanceof Statement.Commit)
@@ -302,7 +303,7 @@ final class TransactionLookahead {
     if (parse == null) {
       return predictPrepared(objects.getStatements().get(name));
     }
-    List<ParsedStatement> statements = cache.parse(parse.sql());
+    List<ParsedStatement> statements = cache.parseMessage(parse);
     return statements.isEmpty()
         ? new Prediction(
             null,
@@ -313,9 +314,19 @@ final class TransactionLookahead {
   }
 
   private Prediction predictParsed(ParsedStatement statement, List<Integer> oids) {
-    return new Prediction(
-        statement.getSyntax(),
-        () -> statement.prepare(ParameterCodec.resolveTypes(oids), searchPath));
+    return new Prediction(statement.getSyntax(), () -> prepareParsed(statement, oids));
+  }
+
+  private PreparedStatement prepareParsed(ParsedStatement statement, List<Integer> oids) {
+    QueryTemplate.Arguments arguments = statement.findArguments();
+    if (arguments != null) {
+      try {
+        return arguments.member().parsed.prepare(arguments.member().declaredTypes, searchPath);
+      } catch (BindException _) {
+        // The statement may need its literals.
+      }
+    }
+    return statement.prepare(ParameterCodec.resolveTypes(oids), searchPath);
   }
 
   private Prediction predictPrepared(ClientStatement statement) {

@@ -30,7 +30,7 @@ class LargePlanCacheTest {
     assertThat(cache.parse("SELECT 0").getFirst().equals(first)).isEqualTo(isRetained);
   }
 
-  private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethod) {
+  static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethod) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),

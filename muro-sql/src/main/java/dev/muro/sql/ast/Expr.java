@@ -1,6 +1,8 @@
 package dev.muro.sql.ast;
 
 import dev.muro.types.SearchPath;
+import dev.muro.types.SqlType;
+import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +18,20 @@ public sealed interface Expr {
   record BooleanLiteral(boolean value) implements Expr {}
 
   /** A number as written, with its sign. */
-  record NumberLiteral(String text) implements Expr {}
+  record NumberLiteral(String text) implements Expr {
+    /** Returns the narrowest of integer, bigint and numeric that has the literal {@code text}. */
+    public static SqlType findType(String text) {
+      boolean isInteger = text.length() <= 20;
+      for (int index = 0; isInteger && index < text.length(); index++) {
+        isInteger = text.charAt(index) == '-' || Character.isDigit(text.charAt(index));
+      }
+      int bitCount =
+          !isInteger ? Long.SIZE : text.length() < 10 ? 0 : new BigInteger(text).bitLength();
+      return bitCount < Integer.SIZE
+          ? SqlType.INT4
+          : bitCount < Long.SIZE ? SqlType.INT8 : SqlType.NUMERIC;
+    }
+  }
 
   /**
    * A string constant, whose type follows from its context.
