@@ -69,7 +69,13 @@ class UnfinalizedUpgradeTest {
                 stored.members()));
         assertThat(identity.getState()).isEqualTo(DirectoryState.OUTDATED);
       }
+      cluster.stopNode(1);
       cluster.stopNode(2);
+      assertThatIOException()
+          .isThrownBy(
+              () -> new ClusterCreation(cluster.openSession()).upgradeCluster(List.of("s1", "s2")))
+          .withMessageContaining("most nodes must run");
+      cluster.openNode(1, () -> {});
       ClusterCreation creation = new ClusterCreation(cluster.openSession());
 
       assertThatIOException()

@@ -4,12 +4,17 @@ import static dev.muro.server.TestCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.muro.common.Membership;
+import dev.muro.server.membership.ClusterCreation;
+import dev.muro.server.membership.MembershipProtocol;
+import dev.muro.server.membership.NodeIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
  * and commits are only in their logs. The script beside the archives created them.
  */
 class UpgradeTest {
+  private static final Duration REBUILD_TIMEOUT = Duration.ofMinutes(3);
+
   @Test
   void releasedDataKeepsItsRowsSchemaAndLayout(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("0.2.0", directory);
@@ -133,6 +140,62 @@ class UpgradeTest {
         assertThat(executeSql(connection, "SELECT get_rate(2), get_late_rate()"))
             .containsExactly("3.0|9.9");
         assertRefused(connection, "DROP TABLE rates", "2BP01");
+      }
+    }
+  }
+
+  @Test
+  void dataOfProtocol8OpensAfterAStopOfAllNodes(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = openStampedRelease("0.5.0", directory)) {
+      new ClusterCreation(cluster.openSession()).upgradeCluster(List.of());
+      cluster.startOpenNodes();
+
+      assertStampedDataIsWhole(cluster);
+    }
+  }
+
+  @Test
+  void dataOfProtocol9OpensBeforeAndAfterFinalization(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = openStampedRelease("0.6.0", directory)) {
+      cluster.startOpenNodes();
+      try (Connection connection = cluster.connect(0)) {
+        assertRecordedAnswers("stamped", connection);
+      }
+      assertThat(MembershipProtocol.finalizeUpgrade(cluster.openSession()).activeVersion())
+          .isEqualTo(Membership.NEWEST_VERSION);
+
+      assertStampedDataIsWhole(cluster);
+    }
+  }
+
+  /** Opens the data of create-stamped-archive.sh as if it were still in its directory. */
+  private static TestCluster openStampedRelease(String release, Path directory) throws IOException {
+    ReleasedData.extractArchive(release, directory);
+    TestCluster cluster = new TestCluster(directory, List.of("hq"), TestCluster.findFreePorts(3));
+    cluster.openNodes();
+    NodeIdentity identity = cluster.getNode(0).getIdentity();
+    Membership stored = identity.findMembership();
+    identity.adopt(stored.withMember(stored.members().getFirst().withAddress(null)));
+    return cluster;
+  }
+
+  private static void assertStampedDataIsWhole(TestCluster cluster) throws Exception {
+    cluster.restart();
+    try (Connection connection = cluster.connect(0)) {
+      assertRecordedAnswers("stamped", connection);
+      assertRefused(connection, "INSERT INTO accounts VALUES (10, 'name d')", "23505");
+      assertRefused(connection, "INSERT INTO postings VALUES (10, 1, '2026-01-01')", "23503");
+      assertThat(
+              executeSql(
+                  connection,
+                  "INSERT INTO postings (account_id, booked) VALUES (1, '2027-01-01') RETURNING id > 302"))
+          .containsExactly("t");
+      long deadlineNanos = System.nanoTime() + REBUILD_TIMEOUT.toNanos();
+      String lookup =
+          "EXPLAIN SELECT id FROM accounts WHERE regexp_replace(name, '(.)\\1', '\\1', 'g') = 'name c'";
+      while (!executeSql(connection, lookup).toString().contains("accounts_by_name")) {
+        assertThat(System.nanoTime()).as("use of the unique index").isLessThan(deadlineNanos);
+        Thread.sleep(100);
       }
     }
   }

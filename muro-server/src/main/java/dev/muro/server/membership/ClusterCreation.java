@@ -201,6 +201,12 @@ public final class ClusterCreation {
                 .formatted(member.name(), nodes.formatFailures()));
       }
     }
+    List<Member> members = membership.listCurrentMembers();
+    if (2 * members.stream().filter(member -> nodes.responses().containsKey(member.name())).count()
+        <= members.size()) {
+      throw new IOException(
+          "most nodes must run this release, but %s are absent".formatted(absentNames));
+    }
     Membership upgraded = membership.forceActiveVersion(activeVersion);
     stampDirectories(
         nodes.responses().values().stream()

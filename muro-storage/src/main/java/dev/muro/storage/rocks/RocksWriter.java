@@ -71,10 +71,6 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
-  void setIngestsRuns(boolean isEnabled) {
-    runIngester.setEnabled(isEnabled);
-  }
-
   boolean isCompactionBehind() {
     return backlog.isExcessive();
   }

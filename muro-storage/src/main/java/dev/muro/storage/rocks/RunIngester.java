@@ -78,8 +78,6 @@ final class RunIngester {
   /** Held from the check of a run's range to the deletion of its undo record, or by an import. */
   private final ReentrantLock ingestionLock = new ReentrantLock();
 
-  private volatile boolean isEnabled = true;
-
   /** Whether a crash may leave an undo record. Guarded by {@link #ingestionLock}. */
   private boolean hasUnflushedRun;
 
@@ -112,11 +110,6 @@ final class RunIngester {
     this.memtable = memtable;
   }
 
-  /** Thread-safe. */
-  void setEnabled(boolean newValue) {
-    isEnabled = newValue;
-  }
-
   /** Removes the runs of the batches that a crash has lost. It precedes every other write. */
   static void undoLostRuns(Store store) {
     WriteBatch batch = store.createBatch();
@@ -140,7 +133,7 @@ final class RunIngester {
    * a time.
    */
   int writeBatch(NetWrites writes) throws RocksDBException {
-    SortedRun run = isEnabled ? findIngestibleRun(writes) : null;
+    SortedRun run = findIngestibleRun(writes);
     int lastLevelBytes = 0;
     if (run != null && ingestionLock.tryLock()) {
       try {
