@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,15 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} later, never inside this call, in the order of submission. */
   @Override
   void execute(Runnable task);
+
+  /**
+   * Like {@link #execute}, but spares the loop a wake-up while {@code isWakeUpPending} is true.
+   * That must be thread-safe, and become false only in a task for which the loop is about to wake.
+   * {@code task} then runs before any timer that is due at that wake-up, or right after it.
+   */
+  default void executeLazily(Runnable task, BooleanSupplier isWakeUpPending) {
+    execute(task);
+  }
 
   /** Runs {@code task} once, after {@code delayNanos} on the monotonic clock. */
   Cancellable schedule(long delayNanos, Runnable task);

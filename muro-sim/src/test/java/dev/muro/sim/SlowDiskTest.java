@@ -5,8 +5,12 @@ import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.NEAR_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.NodeId;
+import dev.muro.sim.bank.Transfer;
+import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,5 +29,30 @@ class SlowDiskTest {
 
     assertThat(cluster.getLoopDiskReadCount()).isZero();
     fixture.bank.checkFinalState(HOME_LEADER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HOME_ACCOUNT + 1, NEAR_ACCOUNT})
+  void followersReadNoRowOfATransferOnceTheClusterIsFinalized(int target) {
+    assertThat(countFollowerReads(KvCluster.createWithPreviousProtocol(1), target)).isPositive();
+    assertThat(countFollowerReads(KvCluster.createWithMirrors(1, StagingLimits.DEFAULT), target))
+        .isZero();
+  }
+
+  private static int countFollowerReads(KvCluster cluster, int target) {
+    BankFixture fixture = new BankFixture(cluster, 1);
+    AtomicInteger readCount = new AtomicInteger();
+    for (NodeId follower : KvCluster.listSiteNodes(2)) {
+      ((MemoryStore) cluster.getStore(follower)).simulateSlowDisk(readCount::incrementAndGet);
+    }
+    cluster.clearRowCaches();
+
+    cluster.await(
+        fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, target, 1, Transfer.Method.DELTA));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    int count = readCount.get();
+    fixture.bank.checkFinalState(HOME_LEADER);
+    return count;
   }
 }

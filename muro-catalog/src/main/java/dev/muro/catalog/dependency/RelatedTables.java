@@ -2,6 +2,7 @@ package dev.muro.catalog.dependency;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
@@ -58,11 +59,15 @@ public final class RelatedTables {
 
   /** Returns whether an update of {@code column} can concern the tables that reference its own. */
   public static boolean isKeyColumn(TableDescriptor table, int column) {
-    return table.isBeingRewritten()
-        || table.primaryKey().contains(column)
-        || table.indexes().stream()
-            .anyMatch(index -> index.unique() && index.columns().contains(column))
-        || streamReferences(table).anyMatch(key -> key.columns().contains(column));
+    // Each execution of an UPDATE asks, so this allocates no streams.
+    boolean isKey = table.isBeingRewritten() || table.primaryKey().contains(column);
+    for (IndexDescriptor index : table.indexes()) {
+      isKey |= index.unique() && index.columns().contains(column);
+    }
+    for (ForeignKey key : table.foreignKeys()) {
+      isKey |= key.columns().contains(column);
+    }
+    return isKey || (table.parentKey() != null && table.parentKey().columns().contains(column));
   }
 
   private static Stream<ForeignKey> streamReferences(TableDescriptor table) {

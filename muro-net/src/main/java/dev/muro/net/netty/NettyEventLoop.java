@@ -31,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,7 +58,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   private final TaskProgress loopProgress = new TaskProgress();
   private final TaskProgress logProgress = new TaskProgress();
-  private final IoEventLoop nettyLoop;
+  private final SingleThreadIoEventLoop nettyLoop;
 
   /** Answers the direct calls of other nodes' sessions. Its thread starts with the first one. */
   private final IoEventLoop callLoop;
@@ -96,7 +97,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND.createFactory(name + "-background-"));
   }
 
-  private static IoEventLoop createNettyLoop(ThreadFactory threads, IoHandlerFactory ioHandlers) {
+  private static SingleThreadIoEventLoop createNettyLoop(
+      ThreadFactory threads, IoHandlerFactory ioHandlers) {
     ThreadFactory unguardedThreads = body -> threads.newThread(() -> HeapGuard.runUnguarded(body));
     return new SingleThreadIoEventLoop(
         null,
@@ -126,6 +128,23 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       nettyLoop.execute(() -> runTask(task));
     } catch (RejectedExecutionException e) {
       LOG.trace("Dropped a task, since the loop is closed");
+    }
+  }
+
+  @Override
+  public void executeLazily(Runnable task, BooleanSupplier isWakeUpPending) {
+    if (!isWakeUpPending.getAsBoolean()) {
+      execute(task);
+      return;
+    }
+    try {
+      nettyLoop.lazyExecute(() -> runTask(task));
+    } catch (RejectedExecutionException e) {
+      LOG.trace("Dropped a task, since the loop is closed");
+    }
+    // The loop may have woken, and found its queue empty, since the first test.
+    if (!isWakeUpPending.getAsBoolean()) {
+      execute(() -> {});
     }
   }
 

@@ -67,7 +67,7 @@ final class DirectCommits {
           loop.offload(WorkClass.READ, Executors.callable(commit::readFromDisk)),
           (_, _) -> loop.execute(append));
     } else {
-      loop.runOnCaller(() -> loop.execute(append));
+      loop.runOnCaller(() -> loop.executeLazily(append, commit::isSendPending));
     }
   }
 

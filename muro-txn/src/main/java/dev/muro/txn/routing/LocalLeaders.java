@@ -29,6 +29,9 @@ public final class LocalLeaders {
     /** Reads the remaining rows. Blocks. */
     void readFromDisk();
 
+    /** Returns whether the loop will soon wake for a send, before which no commit leaves anyway. */
+    boolean isSendPending();
+
     /**
      * Appends the commit if it needs no wait and passes its checks, and later passes {@code
      * Committed} or {@code Unknown} to {@code reply}. Otherwise it returns false and has no effect.

@@ -4,6 +4,7 @@ import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.raft.RaftGroup;
+import dev.muro.raft.Urgency;
 import dev.muro.txn.state.Command;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class CommandBatch implements Supplier<Bytes> {
   private final List<Bytes> commands = new ArrayList<>();
   private int sizeBytes;
   private boolean isSealed;
+  private volatile boolean awaitsUrgentSend;
 
   CommandBatch(BufferedEncoder<Command> encoder) {
     this.encoder = encoder;
@@ -39,16 +41,25 @@ final class CommandBatch implements Supplier<Bytes> {
     return !isSealed && sizeBytes + encoded.length() <= MAX_SIZE_BYTES;
   }
 
-  void addCommand(Bytes encoded) {
+  /** Returns whether the loop will soon wake to send this entry. Thread-safe. */
+  boolean awaitsUrgentSend() {
+    return awaitsUrgentSend;
+  }
+
+  void addCommand(Bytes encoded, Urgency urgency) {
     Invariants.check(!isSealed, "a command was added to a sealed log entry");
     commands.add(encoded);
     sizeBytes += encoded.length();
+    if (urgency == Urgency.URGENT && !awaitsUrgentSend) {
+      awaitsUrgentSend = true;
+    }
   }
 
   /** Seals the batch, and returns its entry. */
   @Override
   public Bytes get() {
     isSealed = true;
+    awaitsUrgentSend = false;
     return commands.size() == 1 ? commands.getFirst() : encoder.encode(new Command.Batch(commands));
   }
 }

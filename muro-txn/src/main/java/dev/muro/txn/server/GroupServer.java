@@ -207,7 +207,7 @@ public final class GroupServer implements ReplicaStateMachine {
 
   @Override
   public void prefetchCommands(Stream<Bytes> commands) {
-    prefetcher.prefetchCommands(commands);
+    prefetcher.prefetchCommands(commands, group.state());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.muro.txn.server;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterFeature;
@@ -7,12 +9,14 @@ import dev.muro.common.Invariants;
 import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.server.commit.CommitRows;
 import dev.muro.txn.server.commit.LatestRow;
 import dev.muro.txn.server.commit.PendingEntry;
 import dev.muro.txn.server.commit.PendingWrites;
@@ -70,7 +74,7 @@ public final class LeaderLog {
   private final ArrayDeque<PendingEntry> entries = new ArrayDeque<>();
 
   private final VoteHistory voteHistory;
-  private @Nullable CommandBatch lastBatch;
+  private volatile @Nullable CommandBatch lastBatch;
   private boolean capacityPollScheduled;
   private long unappliedBytes;
   private long lastIndex;
@@ -115,24 +119,43 @@ public final class LeaderLog {
           new PendingEntry.Writes(committed ? writes : List.of(), writes, List.of()),
           call);
     }
+    boolean mayEvaluate =
+        committed
+            && writes.size() <= CommitRows.MAX_ROW_COUNT
+            && group.node().isActive(ClusterFeature.EVALUATED_WRITES);
     List<Write> results = new ArrayList<>(writes.size());
+    List<Write> logged = new ArrayList<>(writes.size());
     for (Write write : writes) {
-      Bytes value = write.isDelta() ? readLatestValue(write.key()) : null;
-      if (value != null) {
+      LatestRow row =
+          write.isDelta() || (mayEvaluate && LatestRow.mayEvaluate(write))
+              ? readLatestRow(write.key(), resolve.id())
+              : null;
+      Write result = committed && !write.isDelta() ? write : null;
+      Bytes value = row == null ? null : row.value();
+      if (write.isDelta() && value != null) {
         // The value may include deltas with higher timestamps.
         timestamp =
             Math.max(
                 timestamp,
                 Math.max(highestVisibleTimestamp, group.getLimits().lastCommitTimestamp()));
-        results.add(
+        result =
             new Write(
                 write.key(),
-                committed ? group.transformer().applyDelta(value, write.getDelta()) : value));
-      } else if (committed && !write.isDelta()) {
-        results.add(write);
+                committed ? group.transformer().applyDelta(value, write.getDelta()) : value);
+      }
+      if (result != null) {
+        Write evaluated =
+            mayEvaluate && row != null && LatestRow.mayEvaluate(result)
+                ? row.tryEvaluate(
+                    requireNonNull(result.value()),
+                    resolve.timestamp(),
+                    group.getLimits().collectionThreshold())
+                : null;
+        results.add(result);
+        logged.add(evaluated == null ? write : evaluated);
       }
     }
-    return append(resolve, timestamp, new PendingEntry.Writes(results, writes, List.of()), call);
+    return append(resolve, timestamp, new PendingEntry.Writes(results, writes, logged), call);
   }
 
   /** Returns the value of {@code key} after every commit whose outcome is in the log. */
@@ -142,10 +165,20 @@ public final class LeaderLog {
 
   /** As above, with the store's entry if no pending write can still change it. */
   public LatestRow readLatestRow(Bytes key) {
+    return readLatestRow(key, null);
+  }
+
+  /**
+   * As above, for the outcome of the prepare {@code resolvedId}, which so does not count as
+   * pending.
+   */
+  private LatestRow readLatestRow(Bytes key, @Nullable CommitId resolvedId) {
     boolean isFinal = true;
     for (KeyStateTable.Writer writer : keyStates.findCandidates(KeyRange.ofKey(key))) {
       PendingEntry entry = (PendingEntry) writer;
-      if (entry.isVisible() && isApplied(entry.getIndex())) {
+      if (entry.getCommand() instanceof Command.Prepare prepare
+          ? prepare.id().equals(resolvedId)
+          : isApplied(entry.getIndex())) {
         continue;
       }
       List<Write> results = entry.getWrites().results();
@@ -158,6 +191,7 @@ public final class LeaderLog {
     }
     LatestRow stored = LatestRow.readStored(group.replica().getStore(), key);
     // Only a key with an unresolved prepare has queued deltas.
+    isFinal &= resolvedId == null || group.state().getDeltaQueues().countQueued(key) == 0;
     return isFinal || stored.value() == null
         ? stored
         : new LatestRow(
@@ -252,7 +286,7 @@ public final class LeaderLog {
 
   private boolean append(
       Command command, long timestamp, PendingEntry.Writes writes, @Nullable Call call) {
-    Bytes encoded = encoder.encode(command);
+    Bytes encoded = encoder.encode(toLoggedCommand(command, writes.logged()));
     // A resolution takes effect at this leader when it is appended, and so does a lock.
     Urgency urgency =
         switch (command) {
@@ -294,16 +328,32 @@ public final class LeaderLog {
     return true;
   }
 
+  private static Command toLoggedCommand(Command command, List<Write> logged) {
+    if (!(command instanceof Command.Resolve resolve)) {
+      return command;
+    }
+    List<Write> evaluated = new ArrayList<>(logged);
+    evaluated.removeIf(write -> write.kind() != Write.Kind.EVALUATED);
+    return evaluated.isEmpty() ? resolve : new Command.EvaluatedResolve(resolve, evaluated);
+  }
+
   /** Returns the index of the entry that takes {@code encoded}, or 0 if the log rejects it. */
   private long addToBatch(Bytes encoded, Urgency urgency) {
+    CommandBatch last = lastBatch;
     CommandBatch batch =
-        lastBatch != null && lastBatch.hasRoomFor(encoded) ? lastBatch : new CommandBatch(encoder);
+        last != null && last.hasRoomFor(encoded) ? last : new CommandBatch(encoder);
     long index = group.replica().openEntry(batch, urgency);
     if (index != 0) {
-      batch.addCommand(encoded);
+      batch.addCommand(encoded, urgency);
       lastBatch = batch;
     }
     return index;
+  }
+
+  /** Returns whether a commit would join an entry that waits for its send anyway. Thread-safe. */
+  public boolean awaitsUrgentSend() {
+    CommandBatch last = lastBatch;
+    return last != null && last.awaitsUrgentSend();
   }
 
   /** Returns the number of commands that were appended here. */

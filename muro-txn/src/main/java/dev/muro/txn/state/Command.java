@@ -137,4 +137,12 @@ public sealed interface Command {
 
   /** Encoded commands that are applied in their order, and together. */
   record Batch(List<Bytes> commands) implements Command {}
+
+  /**
+   * Commits a prepare like {@code resolve}, but stores {@code evaluated} in place of its writes of
+   * the same keys.
+   *
+   * @param evaluated sorted by key. None has another unresolved prepare or a queued delta
+   */
+  record EvaluatedResolve(Resolve resolve, List<Write> evaluated) implements Command {}
 }

@@ -6,6 +6,7 @@ import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
+import dev.muro.common.Invariants;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
@@ -13,6 +14,7 @@ import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Write;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -137,8 +139,12 @@ public final class DeltaQueues {
     }
   }
 
-  /** Commits the deltas of {@code prepare} at {@code timestamp}, unless that is an abort. */
-  void resolvePrepare(Command.Prepare prepare, long timestamp, WriteBatch batch) {
+  /**
+   * Commits the deltas of {@code prepare} at {@code timestamp}, unless that is an abort. The caller
+   * stores those whose keys are in {@code evaluated}.
+   */
+  void resolvePrepare(
+      Command.Prepare prepare, long timestamp, List<Write> evaluated, WriteBatch batch) {
     for (Write write : SortedWrites.listDeltaCandidates(prepare.writes())) {
       if (!write.isDelta()) {
         continue;
@@ -148,7 +154,12 @@ public final class DeltaQueues {
       long blockedFrom =
           queue.prepareTimestamps.isEmpty() ? Long.MAX_VALUE : queue.prepareTimestamps.first();
       boolean committed = timestamp != Request.Resolve.ABORTED;
-      if (committed && queue.deltas.isEmpty() && timestamp < blockedFrom) {
+      if (SortedWrites.findIndex(evaluated, write.key()) >= 0) {
+        Invariants.check(
+            queue.deltas.isEmpty() && queue.prepareTimestamps.isEmpty(),
+            "the evaluated key %s has another pending delta",
+            write.key());
+      } else if (committed && queue.deltas.isEmpty() && timestamp < blockedFrom) {
         writeVersion(write.key(), timestamp, write.getDelta(), batch);
       } else if (committed) {
         enqueueDelta(queue, write, prepare.id(), timestamp, batch);

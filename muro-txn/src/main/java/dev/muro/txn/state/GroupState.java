@@ -269,7 +269,9 @@ public final class GroupState {
         batch.insert(encodeCommitKey(PREPARE, prepare.id()), encoded);
         limits = limits.raiseTimestamps(0, prepare.timestamp());
       }
-      case Command.Resolve resolve -> applyResolve(resolve, batch);
+      case Command.Resolve resolve -> applyResolve(resolve, List.of(), batch);
+      case Command.EvaluatedResolve(var resolve, var evaluated) ->
+          applyResolve(resolve, evaluated, batch);
       case Command.RaiseVote(CommitId id, long timestamp) -> {
         Objects.requireNonNull(prepares.get(id)).raiseVote(timestamp);
         batch.put(encodeCommitKey(RAISED_VOTE, id), encoded);
@@ -443,7 +445,7 @@ public final class GroupState {
     }
   }
 
-  private void applyResolve(Command.Resolve resolve, WriteBatch batch) {
+  private void applyResolve(Command.Resolve resolve, List<Write> evaluated, WriteBatch batch) {
     CommitId id = resolve.id();
     UnresolvedPrepare prepare = prepares.remove(id);
     if (prepare == null) {
@@ -460,9 +462,10 @@ public final class GroupState {
       batch.delete(encodeCommitKey(RAISED_VOTE, id));
     }
     batch.delete(encodeCommitKey(PREPARE, id));
-    deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), batch);
+    deltaQueues.resolvePrepare(prepare.getCommand(), resolve.timestamp(), evaluated, batch);
     if (resolve.timestamp() != Request.Resolve.ABORTED) {
-      applyWrites(id, resolve.timestamp(), prepare.getCommand().writes(), batch);
+      List<Write> writes = SortedWrites.replaceWrites(prepare.getCommand().writes(), evaluated);
+      applyWrites(id, resolve.timestamp(), writes, batch);
       for (GroupId participant : prepare.getCommand().participants()) {
         if (!participant.equals(groupId)) {
           partners.recordCommit(participant, id.startTimestamp(), batch);

@@ -35,6 +35,18 @@ public final class SortedWrites {
     return index < writes.size() && getKey(writes, index).equals(key) ? index : -1;
   }
 
+  /** Returns {@code writes} with {@code replacements} in place of those that have their keys. */
+  public static List<Write> replaceWrites(List<Write> writes, List<Write> replacements) {
+    if (replacements.isEmpty()) {
+      return writes;
+    }
+    List<Write> replaced = new ArrayList<>(writes);
+    for (Write replacement : replacements) {
+      replaced.set(findIndex(writes, replacement.key()), replacement);
+    }
+    return replaced;
+  }
+
   /** Returns whether any of {@code ranges} contains a written key. */
   public static boolean overlapsAny(List<Write> writes, List<KeyRange> ranges) {
     for (KeyRange range : ranges) {

@@ -1,5 +1,7 @@
 package dev.muro.txn.server.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterFeature;
 import dev.muro.replica.GroupDescriptor;
@@ -435,8 +437,12 @@ public final class CommitService {
     List<Write> logged = new ArrayList<>(writes.size());
     for (int index = 0; index < writes.size(); index++) {
       Write write = writes.get(index);
+      Write result = results.get(index);
       Write evaluated =
-          mayEvaluate ? rows.tryEvaluate(results.get(index), timestamp, threshold) : null;
+          mayEvaluate && LatestRow.mayEvaluate(result)
+              ? rows.readRow(result.key())
+                  .tryEvaluate(requireNonNull(result.value()), timestamp, threshold)
+              : null;
       if (evaluated != null) {
         logged.add(evaluated);
       } else if (write.isDelta()) {

@@ -12,6 +12,7 @@ import dev.muro.txn.routing.LocalLeaders;
 import dev.muro.txn.server.Call;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderGate;
+import dev.muro.txn.server.LeaderLog;
 import dev.muro.txn.server.read.DirectReadPermit;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,12 +23,14 @@ public final class LocalCommits implements LocalLeaders.Leader {
   private final GroupContext group;
   private final GroupId groupId;
   private final LeaderGate gate;
+  private final LeaderLog log;
   private final CommitService commits;
   private final Store store;
 
-  public LocalCommits(GroupContext group, LeaderGate gate, CommitService commits) {
+  public LocalCommits(GroupContext group, LeaderGate gate, LeaderLog log, CommitService commits) {
     this.group = group;
     this.gate = gate;
+    this.log = log;
     this.commits = commits;
     groupId = group.getGroupId();
     store = group.replica().getStore();
@@ -74,6 +77,11 @@ public final class LocalCommits implements LocalLeaders.Leader {
     @Override
     public void readFromDisk() {
       commit.prefetchRows(store, group.transformer());
+    }
+
+    @Override
+    public boolean isSendPending() {
+      return log.awaitsUrgentSend();
     }
 
     @Override

@@ -92,8 +92,9 @@ public final class PendingWrites {
       case Command.Resolve resolve -> requireNonNull(prepares.get(resolve.id())).getPendingWrite();
       case Command.Clear clear ->
           new PendingWrite(++lastId, 0, List.of(), KeyRange.ofSpans(clear.spans()));
-      case Command.Batch _ ->
-          throw new IllegalArgumentException("a batch has an entry per command");
+      case Command.Batch _, Command.EvaluatedResolve _ ->
+          throw new IllegalArgumentException(
+              "command " + command + " is only an encoding of others");
       // These change no user key, or only those of an unresolved prepare.
       case Command.Refuse _,
           Command.RaiseVote _,

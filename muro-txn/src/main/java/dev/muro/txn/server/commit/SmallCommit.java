@@ -27,6 +27,9 @@ final class SmallCommit {
   /** A larger commit may have to wait for a slow voter, and needs a longer timeout. */
   private static final int MAX_SIZE_BYTES = RaftGroup.BULK_COMMAND_BYTES;
 
+  /** An insertion into a sliced table can have one for each slice. */
+  private static final int MAX_CONDITION_COUNT = 128;
+
   private static final long UNCHECKED = -1;
 
   private final CommitPart part;
@@ -51,7 +54,8 @@ final class SmallCommit {
     return !writes.isEmpty()
             && part.reads().isEmpty()
             && !(writes instanceof PackedWrites)
-            && writes.size() + part.conditions().size() <= CommitRows.MAX_ROW_COUNT
+            && writes.size() <= CommitRows.MAX_ROW_COUNT
+            && part.conditions().size() <= MAX_CONDITION_COUNT
             && SortedWrites.computeSizeBytes(writes) <= MAX_SIZE_BYTES
         ? new SmallCommit(part)
         : null;
@@ -78,31 +82,31 @@ final class SmallCommit {
     return true;
   }
 
-  /** Reads the rows that the leader needs. After an exception of {@code store}, it may continue. */
+  /**
+   * Reads the rows that the leader needs, in its order. After an exception of {@code store},
+   * another call reads the rest.
+   */
   void prefetchRows(StoreReader store, ValueTransformer transformer) {
+    List<Condition> conditions = part.conditions();
+    while (rows.size() < conditions.size()) {
+      rows.add(LatestRow.readStored(store, conditions.get(rows.size()).key()));
+    }
     for (Write write : part.writes()) {
-      if (write.kind() != Write.Kind.INSERT && write.value() != null && lacksRow(write.key())) {
-        LatestRow row = LatestRow.readStored(store, write.key());
-        Bytes value = row.value();
-        rows.add(
-            write.isDelta() && value != null && value.length() <= DeltaReservations.MAX_VALUE_BYTES
-                ? new LatestRow(
-                    row.key(),
-                    value,
-                    row.storedEntry(),
-                    transformer.tryApplyDelta(value, write.getDelta()))
-                : row);
+      if (write.kind() == Write.Kind.INSERT || write.value() == null) {
+        continue;
+      }
+      int index = LatestRow.findIndex(rows, write.key(), 0);
+      if (index < 0) {
+        index = rows.size();
+        rows.add(LatestRow.readStored(store, write.key()));
+      }
+      LatestRow row = rows.get(index);
+      Bytes value = row.value();
+      if (write.isDelta() && value != null && value.length() <= DeltaReservations.MAX_VALUE_BYTES) {
+        Bytes result = transformer.tryApplyDelta(value, write.getDelta());
+        rows.set(index, new LatestRow(row.key(), value, row.storedEntry(), result));
       }
     }
-    for (Condition condition : part.conditions()) {
-      if (lacksRow(condition.key())) {
-        rows.add(LatestRow.readStored(store, condition.key()));
-      }
-    }
-  }
-
-  private boolean lacksRow(Bytes key) {
-    return LatestRow.findRow(rows, key) == null;
   }
 
   /** Returns true only if the group owns all keys, and has since before the prefetch. */

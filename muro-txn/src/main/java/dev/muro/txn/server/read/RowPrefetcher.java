@@ -5,14 +5,21 @@ import dev.muro.common.WorkClass;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Store;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
+import dev.muro.txn.state.SortedWrites;
+import dev.muro.txn.state.UnresolvedPrepare;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -61,12 +68,14 @@ public final class RowPrefetcher {
     };
   }
 
-  /** Starts to cache the rows that {@code commands} change. A prepare stands for its resolution. */
-  public void prefetchCommands(Stream<Bytes> commands) {
+  /** Starts to cache the rows that {@code state} reads when it applies {@code commands}. */
+  public void prefetchCommands(Stream<Bytes> commands, GroupState state) {
+    Map<CommitId, Command.Prepare> newPrepares = new HashMap<>();
+    List<List<Write>> writeLists = new ArrayList<>();
+    commands.forEachOrdered(command -> collectWrites(command, state, newPrepares, writeLists));
     pendingBatchCount++;
     prefetchKeys(
-        commands
-            .flatMap(RowPrefetcher::streamWrites)
+        writeLists.stream()
             .filter(writes -> writes.size() <= MAX_KEY_COUNT)
             .flatMap(List::stream)
             .filter(
@@ -79,13 +88,33 @@ public final class RowPrefetcher {
     return pendingBatchCount > 0;
   }
 
-  private static Stream<List<Write>> streamWrites(Bytes command) {
-    return switch (GroupState.decodeCommand(command)) {
-      case Command.Commit commit -> Stream.of(commit.writes());
-      case Command.Prepare prepare -> Stream.of(prepare.writes());
-      case Command.Batch batch -> batch.commands().stream().flatMap(RowPrefetcher::streamWrites);
-      default -> Stream.empty();
-    };
+  /**
+   * Adds what {@code encoded} stores to {@code writeLists}, and its prepares to {@code
+   * newPrepares}.
+   */
+  private static void collectWrites(
+      Bytes encoded,
+      GroupState state,
+      Map<CommitId, Command.Prepare> newPrepares,
+      List<List<Write>> writeLists) {
+    Function<CommitId, List<Write>> preparedWrites =
+        id -> {
+          UnresolvedPrepare applied = state.findPrepare(id);
+          Command.Prepare prepare = applied == null ? newPrepares.get(id) : applied.getCommand();
+          return prepare == null ? List.of() : prepare.writes();
+        };
+    switch (GroupState.decodeCommand(encoded)) {
+      case Command.Commit commit -> writeLists.add(commit.writes());
+      case Command.Prepare prepare -> newPrepares.put(prepare.id(), prepare);
+      case Command.Resolve resolve -> writeLists.add(preparedWrites.apply(resolve.id()));
+      case Command.EvaluatedResolve(var resolve, var evaluated) ->
+          writeLists.add(SortedWrites.replaceWrites(preparedWrites.apply(resolve.id()), evaluated));
+      case Command.Batch batch ->
+          batch
+              .commands()
+              .forEach(command -> collectWrites(command, state, newPrepares, writeLists));
+      default -> {}
+    }
   }
 
   /** A failed read also runs {@code continuation}, which then meets the error itself. */
