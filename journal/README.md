@@ -134,6 +134,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The CPU time of a transfer](transfer-cost.md)
 - [One statement or one function call as a transfer](transfer-forms.md)
 - [The write path](write-path.md)
+- [Batched commits, evaluated once](batched-commits.md)
 - [The write pipeline and write programs](write-programs.md)
 
 ## SQL and queries
