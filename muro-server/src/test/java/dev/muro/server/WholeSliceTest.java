@@ -59,6 +59,29 @@ class WholeSliceTest extends ClusterTestBase {
   }
 
   @Test
+  void proceduresResolveTheTableInTheSearchPath() throws SQLException {
+    executeSql("CREATE SCHEMA archive");
+    for (String table : List.of("public.visits", "archive.visits")) {
+      executeSql(
+          "CREATE TABLE " + table + " (day int PRIMARY KEY)",
+          "ALTER TABLE " + table + " SET (slice_column = day, slice_bounds = '2, 3')",
+          "INSERT INTO " + table + " VALUES (1), (2), (3)");
+    }
+    String counts = "SELECT (SELECT count(*) FROM public.visits), count(*) FROM archive.visits";
+    executeSql("SET search_path = archive", "CALL muro.drop_slices('visits', 2)");
+    assertThat(executeSql(counts)).containsExactly("3|2");
+    executeSql(
+        "RESET search_path",
+        "CALL muro.close_slices('archive.\"visits\"')",
+        "CALL muro.drop_slices('ARCHIVE.Visits', 3)",
+        "CREATE TEMPORARY TABLE visits (day int)");
+    assertSqlState("55000", "CALL muro.drop_slices('visits', 2)");
+    executeSql("DROP TABLE pg_temp.visits", "CREATE ROLE visitor", "SET ROLE visitor");
+    assertSqlState("42501", "CALL muro.drop_slices('visits', 2)");
+    assertThat(executeSql("RESET ROLE", counts)).containsExactly("3|1");
+  }
+
+  @Test
   void removalThatWouldNeedRowsIsRefused() throws SQLException {
     executeSql(
         "CREATE TABLE orders (id int PRIMARY KEY, day int NOT NULL, code int)",

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,14 +159,15 @@ public final class SliceMaintainer {
   }
 
   /**
-   * Starts the rewrite that closes the slices of {@code tableName} that insertions have left
+   * Starts the rewrite that closes the slices of the resolved table that insertions have left
    * behind, and makes all whole. Returns its identifier, or empty if nothing changes. Thread-safe.
    * Blocks.
    */
-  public Optional<Long> startClosing(String tableName) {
+  public Optional<Long> startClosing(Function<Catalog, String> nameResolver) {
     services.catalogStore().getTopology().requireActive(ClusterFeature.WHOLE_SLICES);
     services.catalogStore().refreshCache();
     Catalog catalog = services.catalogStore().getCache().getCatalog();
+    String tableName = nameResolver.apply(catalog);
     TableDescriptor table = catalog.getIdleTable(tableName);
     if (!table.layout().isSliced()) {
       throw new MuroException(
