@@ -46,6 +46,11 @@ record RunSetup(
 
   private static final long MIN_SCANNED_ROWS_PER_SECOND = 1_000_000;
 
+  /**
+   * The audit of dormant accounts reads half of the history, which must exclude its oldest month.
+   */
+  private static final int MIN_MONTH_END_MONTHS = 3;
+
   static RunSetup create(Path clusterPath, BenchOptions options, PrintStream output)
       throws IOException {
     options.validateRanges();
@@ -58,6 +63,11 @@ record RunSetup(
             new ClientHistory(),
             new Violations(),
             new FailureCounts());
+    if (options.scenario == Scenario.MONTH_END
+        && context.bank().getParameters().historyMonths() < MIN_MONTH_END_MONTHS) {
+      throw new IllegalArgumentException(
+          "the scenario month-end needs --history-months of at least " + MIN_MONTH_END_MONTHS);
+    }
     RunSetup setup =
         new RunSetup(clusterPath, options, context, options.createTrafficPlan(cluster), output);
     if (options.evictSeconds != null) {
@@ -131,7 +141,7 @@ record RunSetup(
         () ->
             options.skipAudits || !plan.hasClientsAt(0)
                 ? List.of()
-                : Audit.createAll(context.bank()));
+                : Audit.createAll(context.bank(), options.scenario == Scenario.MONTH_END));
   }
 
   /** Creates the scenario's tables and returns the checked initial state. */

@@ -3,6 +3,7 @@ package dev.muro.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.driver.MonthRemover;
 import dev.muro.bench.driver.PayrollRunner;
 import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.outage.FaultInjector;
@@ -15,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** The work that some scenarios do beside the tellers: an interest run, payrolls or a restart. */
+/** The work that some scenarios do beside the tellers: a month's end, payrolls or a restart. */
 final class ScenarioTasks {
   private final RunSetup setup;
   private final TrafficPlan plan;
@@ -50,20 +51,29 @@ final class ScenarioTasks {
   private ScenarioReport.Tasks runTasks() throws InterruptedException {
     return switch (plan.scenario()) {
       case MONTH_END ->
-          new ScenarioReport.Tasks(plan.hasClientsAt(0) ? postInterest() : null, List.of(), null);
+          plan.hasClientsAt(0)
+              ? new ScenarioReport.Tasks(removeOldestMonth(), postInterest(), List.of(), null)
+              : ScenarioReport.Tasks.NONE;
       case PAYROLL ->
           new ScenarioReport.Tasks(
+              null,
               null,
               plan.hasClientsAt(plan.schedule().hotSiteIndex())
                   ? new PayrollRunner(setup.context(), plan, updateIds).sendPayrolls(startNanos)
                   : List.of(),
               null);
-      case RESTART -> new ScenarioReport.Tasks(null, List.of(), restartNodes());
+      case RESTART -> new ScenarioReport.Tasks(null, null, List.of(), restartNodes());
       default -> ScenarioReport.Tasks.NONE;
     };
   }
 
-  /** The interest run begins after a third of the measurement. */
+  /** The removal begins after a sixth of the measurement. */
+  private MonthRemover.Result removeOldestMonth() throws InterruptedException {
+    sleepUntil(plan.duration().toNanos() / 6);
+    return MonthRemover.removeOldestMonth(setup.context(), startNanos);
+  }
+
+  /** The interest run begins after a third of the measurement, or when the removal has ended. */
   private InterestRunner.Result postInterest() throws InterruptedException {
     sleepUntil(plan.duration().toNanos() / 3);
     return InterestRunner.postInterest(setup.context(), updateIds);

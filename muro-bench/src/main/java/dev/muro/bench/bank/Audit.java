@@ -47,7 +47,16 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
 
   /** Returns all audits. This generates the whole history once. */
   public static List<Audit> createAll(Bank bank) {
+    return createAll(bank, /* skipsOldestMonth= */ false);
+  }
+
+  /** With {@code skipsOldestMonth}, the answers are the same whether or not that month exists. */
+  public static List<Audit> createAll(Bank bank, boolean skipsOldestMonth) {
     long endMicros = Bank.getMicrosBeforeHistoryEnd(0);
+    long startMicros =
+        skipsOldestMonth
+            ? bank.getOldestMonthEndMicros()
+            : Bank.getMicrosBeforeHistoryEnd(bank.getParameters().historyMonths());
     long lastMonthMicros = Bank.getMicrosBeforeHistoryEnd(1);
     long dormantSinceMicros =
         (Bank.getMicrosBeforeHistoryEnd(bank.getParameters().historyMonths()) + endMicros) / 2;
@@ -62,7 +71,7 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
         IntStream.range(0, bank.getParameters().accountCount())
             .parallel()
             .collect(
-                () -> new HistoryTotals(bank, minRiskScore, dormantSinceMicros),
+                () -> new HistoryTotals(bank, minRiskScore, startMicros, dormantSinceMicros),
                 HistoryTotals::addAccount,
                 HistoryTotals::addAll);
     long lastMonthRows = totals.lastMonthRowCount;
@@ -70,13 +79,20 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
     totals.highRiskCounterparties.stream()
         .forEach(
             account ->
-                bank.generateHistory(account)
+                bank.generateHistory(account, startMicros, endMicros)
                     .forEach(
                         row ->
                             counterpartyHistory.add(
                                 Long.toString(bank.getAccountId(account)), row.amountCents())));
 
     String end = Bank.formatTimestampConstant(endMicros);
+    String wholeHistory =
+        skipsOldestMonth
+            ? "BETWEEN %s AND %s"
+                .formatted(
+                    Bank.formatTimestampConstant(startMicros),
+                    Bank.formatTimestampConstant(endMicros - 1))
+            : "< " + end;
     String lastMonth = Bank.formatTimestampConstant(lastMonthMicros);
     return List.of(
         new Audit(
@@ -112,15 +128,15 @@ public record Audit(String name, String sql, List<String> expectedRows, long shi
             """
             SELECT h.account_id, count(*), sum(h.amount)
             FROM transactions h
-            WHERE h.posted_at < %s AND h.account_id IN (
+            WHERE h.posted_at %s AND h.account_id IN (
               SELECT t.counterparty_id
               FROM customers c
               JOIN accounts a ON a.customer_id = c.customer_id
               JOIN transactions t ON t.account_id = a.account_id
-              WHERE c.risk_score >= %d AND t.posted_at < %s)
+              WHERE c.risk_score >= %d AND t.posted_at %s)
             GROUP BY h.account_id
             """
-                .formatted(end, minRiskScore, end),
+                .formatted(wholeHistory, minRiskScore, wholeHistory),
             counterpartyHistory.formatRows(),
             computeRemoteBytes(
                 bank,

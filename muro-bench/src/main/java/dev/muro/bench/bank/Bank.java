@@ -7,6 +7,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The generated bank, as pure functions of an index. Customer and account <em>indexes</em> are
@@ -264,6 +265,20 @@ public final class Bank {
       }
     }
     return rows;
+  }
+
+  /** Returns the end of the history's oldest month. */
+  public long getOldestMonthEndMicros() {
+    return getMicrosBeforeHistoryEnd(parameters.historyMonths() - 1);
+  }
+
+  /** Generates the oldest month to count its rows. */
+  public long countOldestMonthRows() {
+    long endMicros = getOldestMonthEndMicros();
+    return IntStream.range(0, parameters.accountCount())
+        .parallel()
+        .mapToLong(account -> generateHistory(account, historyStartMicros, endMicros).size())
+        .sum();
   }
 
   long countHistoryRowsBefore(int accountIndex) {

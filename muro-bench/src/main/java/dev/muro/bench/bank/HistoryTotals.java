@@ -14,10 +14,12 @@ final class HistoryTotals {
 
   private final Bank bank;
   private final int minRiskScore;
+  private final long startMicros;
   private final long dormantSinceMicros;
   private final long lastMonthMicros = Bank.getMicrosBeforeHistoryEnd(1);
 
-  HistoryTotals(Bank bank, int minRiskScore, long dormantSinceMicros) {
+  HistoryTotals(Bank bank, int minRiskScore, long startMicros, long dormantSinceMicros) {
+    this.startMicros = startMicros;
     this.bank = bank;
     this.minRiskScore = minRiskScore;
     this.dormantSinceMicros = dormantSinceMicros;
@@ -32,7 +34,7 @@ final class HistoryTotals {
       int counterparty = row.counterpartyIndex();
       dormant &= row.transferId() < dormantSinceMicros;
       recentRowCount += row.transferId() < dormantSinceMicros ? 0 : 1;
-      if (highRisk) {
+      if (highRisk && row.transferId() >= startMicros) {
         highRiskCounterparties.set(counterparty);
       }
       if (row.transferId() >= lastMonthMicros) {

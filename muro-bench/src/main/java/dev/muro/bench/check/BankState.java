@@ -36,7 +36,7 @@ public final class BankState {
 
   private final Bank bank;
   private final List<String> unexpectedRows = new ArrayList<>();
-  private long historyRowCount;
+  long historyRowCount;
 
   private BankState(Bank bank) {
     this.bank = bank;
@@ -206,13 +206,18 @@ public final class BankState {
    * rows.
    */
   public void checkConsistency(Violations violations) {
+    checkConsistency(violations, null);
+  }
+
+  /** {@code removal} is that of the oldest month, if one has preceded this state. */
+  void checkConsistency(Violations violations, Update.@Nullable MonthRemoval removal) {
     unexpectedRows.forEach(row -> violations.add(Promise.P3, "duplicate or unknown row: %s", row));
-    if (historyRowCount != bank.getParameters().historyRowCount()) {
-      violations.add(
-          Promise.P3,
-          "history has %d rows, expected %d",
-          historyRowCount,
-          bank.getParameters().historyRowCount());
+    long loadedCount = bank.getParameters().historyRowCount();
+    long minCount = removal == null ? loadedCount : loadedCount - bank.countOldestMonthRows();
+    long maxCount =
+        removal != null && removal.outcome() == Outcome.UNKNOWN ? loadedCount : minCount;
+    if (historyRowCount < minCount || historyRowCount > maxCount) {
+      violations.add(Promise.P3, "history has %d rows, expected %d", historyRowCount, minCount);
     }
     for (int customer = 0; customer < houseNumbers.length; customer++) {
       if (houseNumbers[customer] == MISSING) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks what clients sent and received against the states before and after the run.
@@ -47,6 +48,7 @@ public final class HistoryChecker {
   private final Map<Integer, RegisterHistory> rates = new HashMap<>();
   private final List<Update.InterestRun> interestRuns = new ArrayList<>();
   private final List<Long> appliedTransferIds = new ArrayList<>();
+  private Update.@Nullable MonthRemoval monthRemoval;
   private long readCount;
 
   public HistoryChecker(
@@ -78,9 +80,10 @@ public final class HistoryChecker {
                     change.outcome(),
                     change.hasUnknownAttempt());
         case Update.InterestRun run -> interestRuns.add(run);
+        case Update.MonthRemoval removal -> monthRemoval = removal;
       }
     }
-    finalState.checkConsistency(violations);
+    finalState.checkConsistency(violations, monthRemoval);
     checkTransferRows(transfers);
     transfers.stream()
         .filter(transfer -> transfer.outcome() == Outcome.DECLINED)
@@ -360,6 +363,16 @@ public final class HistoryChecker {
     visibleRows.sort(Comparator.comparingLong(LedgerRow::transferId).reversed());
     List<LedgerRow> expectedRows =
         visibleRows.subList(0, Math.min(Read.Statement.ROW_LIMIT, visibleRows.size()));
+    if (monthRemoval != null && !read.interval().endsBefore(monthRemoval.interval())) {
+      boolean isRemoved =
+          monthRemoval.outcome() == Outcome.ACKNOWLEDGED
+              && monthRemoval.interval().endsBefore(read.interval());
+      if (isRemoved || !expectedRows.equals(read.rows())) {
+        long startMicros = bank.getOldestMonthEndMicros();
+        expectedRows =
+            expectedRows.stream().filter(row -> row.transferId() >= startMicros).toList();
+      }
+    }
     if (!expectedRows.equals(read.rows())) {
       violations.add(
           Promise.P2,

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
   @JsonSubTypes.Type(Update.Transfer.class),
   @JsonSubTypes.Type(Update.AddressChange.class),
   @JsonSubTypes.Type(Update.RateChange.class),
-  @JsonSubTypes.Type(Update.InterestRun.class)
+  @JsonSubTypes.Type(Update.InterestRun.class),
+  @JsonSubTypes.Type(Update.MonthRemoval.class)
 })
 public sealed interface Update {
   /** Moves money and adds one row of {@code transactions} to each of the two accounts. */
@@ -40,6 +41,9 @@ public sealed interface Update {
   record RateChange(
       int rateIndex, long quote, Interval interval, Outcome outcome, boolean hasUnknownAttempt)
       implements Update {}
+
+  /** Removes the oldest month of the history, atomically for each account. */
+  record MonthRemoval(Interval interval, Outcome outcome) implements Update {}
 
   /**
    * Adds a row with {@code transferId} to every account but the bank's own, which gets a row for

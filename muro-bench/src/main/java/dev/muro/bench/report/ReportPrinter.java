@@ -5,6 +5,7 @@ import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.LoadSchedule;
+import dev.muro.bench.driver.MonthRemover;
 import dev.muro.bench.driver.OperationClass;
 import dev.muro.bench.driver.PayrollRunner;
 import dev.muro.bench.driver.Scenario;
@@ -284,6 +285,16 @@ public final class ReportPrinter {
           restart.failure() == null ? "" : "; FAILED with " + restart.failure());
     }
     printSurge(scenario.surge());
+    MonthRemover.Result removal = scenario.tasks().monthRemoval();
+    if (removal != null) {
+      printLine(
+          "%nRemoval of the oldest month from %.1f s to %.1f s, %s",
+          removal.startSeconds(),
+          removal.endSeconds(),
+          removal.failure() == null
+              ? "with " + removal.method()
+              : "FAILED with " + removal.failure());
+    }
     InterestRunner.Result interestRun = scenario.tasks().interestRun();
     if (interestRun != null) {
       printLine(

@@ -2,6 +2,7 @@ package dev.muro.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.driver.MonthRemover;
 import dev.muro.bench.driver.PayrollRunner;
 import dev.muro.bench.outage.OutageReport;
 import java.util.List;
@@ -21,14 +22,16 @@ public record ScenarioReport(
     List<SurgeStatistics.Window> surge) {
   /** The results of the work beside the tellers. */
   public record Tasks(
+      MonthRemover.@Nullable Result monthRemoval,
       InterestRunner.@Nullable Result interestRun,
       List<PayrollRunner.Result> payrolls,
       @Nullable Restart restart) {
-    public static final Tasks NONE = new Tasks(null, List.of(), null);
+    public static final Tasks NONE = new Tasks(null, null, List.of(), null);
 
     /** Returns whether all tasks have done their work. */
     boolean hasSucceeded() {
-      return (interestRun == null || interestRun.failure() == null)
+      return (monthRemoval == null || monthRemoval.failure() == null)
+          && (interestRun == null || interestRun.failure() == null)
           && payrolls.stream().allMatch(PayrollRunner.Result::committed)
           && (restart == null || restart.failure() == null);
     }

@@ -70,6 +70,10 @@ public final class HistoryMerger {
                   boolean unknown) ->
               new Update.RateChange(
                   rate, quote, convertInterval(interval, site, RATES_REGION), outcome, unknown);
+          case Update.MonthRemoval(Interval interval, Outcome outcome) ->
+              new Update.MonthRemoval(
+                  convertInterval(interval, site, IntStream.range(0, clocks.size()).toArray()),
+                  outcome);
           case Update.InterestRun(long id, Interval interval, Outcome outcome) ->
               new Update.InterestRun(
                   id,

@@ -58,6 +58,38 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsRowsThatOutlastTheirRemoval() {
+    history.addUpdate(new Update.MonthRemoval(new Interval(10, 20), Outcome.ACKNOWLEDGED));
+    assertViolation("P3:", "history has 6000 rows");
+  }
+
+  @Test
+  void acceptsTheOldestMonthOnlyUntilItsRemovalHasEnded() {
+    Bank shortBank = new Bank(new BankParameters(1, IdLayout.SCATTERED, 1, 200, 500, 3_000, 3, 0));
+    List<LedgerRow> allRows = shortBank.generateHistory(PAYEE).reversed();
+    List<LedgerRow> laterRows =
+        allRows.stream()
+            .filter(row -> row.transferId() >= shortBank.getOldestMonthEndMicros())
+            .toList();
+    history.addUpdate(new Update.MonthRemoval(new Interval(10, 20), Outcome.ACKNOWLEDGED));
+    for (long nanos : List.of(5, 15, 25)) {
+      history.addRead(new Read.Statement(PAYEE, allRows, new Interval(nanos, nanos)));
+      history.addRead(new Read.Statement(PAYEE, laterRows, new Interval(nanos, nanos)));
+    }
+    BankState trimmed = BankState.createInitial(shortBank);
+    trimmed.historyRowCount -= shortBank.countOldestMonthRows();
+    Violations violations = new Violations();
+
+    new HistoryChecker(shortBank, BankState.createInitial(shortBank), trimmed, violations)
+        .checkHistory(history);
+
+    assertThat(violations.getExamples())
+        .satisfiesExactlyInAnyOrder(
+            early -> assertThat(early).endsWith(laterRows + ", expected " + allRows),
+            late -> assertThat(late).endsWith(allRows + ", expected " + laterRows));
+  }
+
+  @Test
   void detectsMissingTransferKey() {
     applyTransfer(sendTransfer(100, 10, 20, Outcome.ACKNOWLEDGED));
     finalState.keyedTransferIds = List.of();
