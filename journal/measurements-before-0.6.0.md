@@ -373,3 +373,27 @@ bin/muro plans --dir D
 
 On 41 sites: clustered identifiers, slow links, a burst beyond the peak at one site, and a load through head office.
 No cluster above 210 nodes and no bank above 242 million rows has run. So all figures for 1,000 machines, 5,000 groups and 2 billion rows are computed or simulated.
+
+## Splits and moves of one store
+
+`MigrationBenchmark` runs six nodes in one JVM, with TLS, fsync, RocksDB and the link emulator. It loads 10 million
+scattered keys of 150 incompressible bytes into one group, splits off eight regions, and moves one copy of each under
+about 900 writes/s. The nearest follower is 20 ms away. The figures are from one run with ZGC, on a shared 32-core
+machine whose load average was about 20.
+
+```sh
+./mvnw -pl muro-replica -am test -Dsurefire.failIfNoSpecifiedTests=false -Dtest=MigrationBenchmark
+```
+
+| Phase | Time | Commit p50 / p99 | Node loop delay p99 / max | RocksDB memory |
+|---|---|---|---|---|
+| Load, 10,000 keys per entry | 104 s | 417 / 569 ms | 90 / 128 ms | 119 MiB |
+| Eight splits, until each group has a leader | 2.3 s | | 52 / 98 ms | 113 MiB |
+| Writes alone | | 22.1 / 28.0 ms | 0.7 / 4.7 ms | 104 MiB |
+| Writes during the eight moves | 62 s | 21.9 / 28.1 ms | 0.8 / 79 ms | 113 MiB |
+
+| Link | Snapshots at once, 210 MB each | Time |
+|---|---|---|
+| 1,000 Mbit/s, 20 ms | 3 | 13 s |
+| 400 Mbit/s, 40 ms | 1 to 2 | 8–9 s |
+| 100 Mbit/s, 80 ms | 2 | 48 s |

@@ -60,7 +60,11 @@ record ClosedSlices(
     return spans;
   }
 
-  /** A wrong clock only makes a node seal early or late, since sealed rows can still be written. */
+  /**
+   * The rows of a past slice are sealed before it closes, which reads them and may drop its
+   * indexes. A wrong clock only makes a node seal early or late, since sealed rows can still be
+   * written.
+   */
   private List<Integer> listKeySpaces(TableLayout layout) {
     Instant now = Instant.EPOCH.plusNanos(clock.getWallNanos());
     List<Integer> keySpaceIds = new ArrayList<>();
@@ -72,8 +76,11 @@ record ClosedSlices(
             case LocalDate date -> date.atStartOfDay().toInstant(ZoneOffset.UTC);
             case null, default -> Instant.MAX;
           };
-      if (end.isBefore(now)) {
-        keySpaceIds.addAll(layout.slices().get(index - 1).keySpaceIds());
+      TableLayout.Slice slice = layout.slices().get(index - 1);
+      if (slice.isClosed()) {
+        keySpaceIds.addAll(slice.listKeySpaces());
+      } else if (end.isBefore(now)) {
+        keySpaceIds.addAll(slice.keySpaceIds());
       }
     }
     return keySpaceIds;

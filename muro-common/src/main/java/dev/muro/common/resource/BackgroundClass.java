@@ -18,6 +18,8 @@ public enum BackgroundClass {
   COLUMN_BLOCKS(0.02),
   /** Seals closed slices, which makes their reads cheaper. */
   SEGMENTS(0.05),
+  /** The same for the rows of a load, which would otherwise be compacted several times. */
+  LOADED_SEGMENTS(0.5),
 
   /** Removes old versions and deleted data. */
   COMPACTION(0.05);

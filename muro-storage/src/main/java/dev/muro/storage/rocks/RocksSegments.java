@@ -108,6 +108,11 @@ final class RocksSegments implements SegmentSealer.Host {
   }
 
   @Override
+  public boolean isLoading() {
+    return store.isLoading();
+  }
+
+  @Override
   public void compactRanges(List<Span> ranges) {
     store.getCompactor().recordDeletions(ranges);
   }

@@ -79,8 +79,8 @@ public final class OverlayWriter {
   /** The following fields are guarded by {@link #lock}. */
   private final List<Span> importedRanges = new ArrayList<>();
 
-  /** The bytes written to each key space, by its key prefix; null until they are first taken. */
-  private @Nullable Map<Bytes, Long> writtenBytes;
+  /** The writes to each key space, by its key prefix; null until they are first taken. */
+  private @Nullable Map<Bytes, WriteActivity> activities;
 
   private @Nullable Seal activeSeal;
 
@@ -128,7 +128,7 @@ public final class OverlayWriter {
 
   /** Marks the overlaid blocks of {@code set}, and returns whether a deletion needs a marker. */
   private boolean inspectWrites(NetWrites writes, SegmentSet set) {
-    if (set.getExtents().isEmpty() && activeSeal == null && writtenBytes == null) {
+    if (set.getExtents().isEmpty() && activeSeal == null && activities == null) {
       return false;
     }
     Inspector inspector = new Inspector(set);
@@ -141,7 +141,12 @@ public final class OverlayWriter {
   private final class Inspector implements NetWrites.Visitor {
     private final SegmentSet set;
     private byte[] prefix = {};
+    private Bytes firstKey = Bytes.EMPTY;
+    private byte[] lastData = {};
+    private int lastKeyOffset;
+    private int lastKeyEnd;
     private long keySpaceBytes;
+    private long keySpaceWriteCount;
     private boolean isWatched;
     private boolean needsMarker;
 
@@ -159,12 +164,17 @@ public final class OverlayWriter {
       if (!Arrays.equals(data, keyOffset, prefixEnd, prefix, 0, prefix.length)) {
         finishKeySpace();
         prefix = Arrays.copyOfRange(data, keyOffset, prefixEnd);
+        firstKey = Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset));
         Span keySpace = Span.ofPrefix(Bytes.wrap(prefix));
         isWatched =
             !set.listExtents(keySpace).isEmpty()
                 || (activeSeal != null && activeSeal.range.overlaps(keySpace));
       }
+      lastData = data;
+      lastKeyOffset = keyOffset;
+      lastKeyEnd = valueOffset;
       keySpaceBytes += endOffset - keyOffset;
+      keySpaceWriteCount++;
       if (!isWatched) {
         return;
       }
@@ -181,9 +191,13 @@ public final class OverlayWriter {
     }
 
     void finishKeySpace() {
-      if (writtenBytes != null && keySpaceBytes > 0) {
-        writtenBytes.merge(Bytes.wrap(prefix), keySpaceBytes, Long::sum);
+      if (activities != null && keySpaceBytes > 0) {
+        Bytes lastKey = Bytes.wrap(Arrays.copyOfRange(lastData, lastKeyOffset, lastKeyEnd));
+        activities
+            .computeIfAbsent(Bytes.wrap(prefix), _ -> new WriteActivity())
+            .addBatch(new Span(firstKey, lastKey.successor()), keySpaceBytes, keySpaceWriteCount);
       }
+      keySpaceWriteCount = 0;
       keySpaceBytes = 0;
     }
   }
@@ -214,12 +228,12 @@ public final class OverlayWriter {
     }
   }
 
-  /** Returns the bytes written to each key space since the last call, by its key prefix. */
-  Map<Bytes, Long> takeWrittenBytes() {
+  /** Returns the writes to each key space since the last call, by its key prefix. */
+  Map<Bytes, WriteActivity> takeActivities() {
     lock.lock();
     try {
-      Map<Bytes, Long> taken = writtenBytes == null ? Map.of() : writtenBytes;
-      writtenBytes = new HashMap<>();
+      Map<Bytes, WriteActivity> taken = activities == null ? Map.of() : activities;
+      activities = new HashMap<>();
       return taken;
     } finally {
       lock.unlock();

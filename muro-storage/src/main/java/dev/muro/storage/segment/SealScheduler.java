@@ -3,12 +3,15 @@ package dev.muro.storage.segment;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.common.ThreadClass;
 import dev.muro.common.resource.BackgroundBudget;
 import dev.muro.common.resource.BackgroundClass;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.mvcc.VersionCodec;
 import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +35,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides what a store seals, and when. It seals the closed spans that it is told of, once they are
- * hardly written, and rewrites segments whose entries have changed. See journal/column-segments.md.
+ * hardly written or a load in key order has passed them, and rewrites segments whose entries have
+ * changed. See journal/column-segments.md.
  */
 public final class SealScheduler implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SealScheduler.class);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long POLL_INTERVAL_MILLIS = 1000;
 
-  /** A key space that gets this much within {@link #QUIET_NANOS} is being loaded or changed. */
+  /**
+   * A key space that gets this much within one or two {@link #QUIET_NANOS} is being loaded or
+   * changed.
+   */
   static final long BUSY_BYTES = 128 << 10;
 
   static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** A smaller range stays in RocksDB, where it needs no file of its own. */
   static final long MIN_SEALED_BYTES = 256 << 10;
+
+  /** During a load, a range waits for this size in RocksDB, which is about half a segment. */
+  static final long MIN_LOADED_BYTES = 12 << 20;
 
   /** A segment with few changes is rewritten after this long, which also removes deleted values. */
   static final long MIN_REWRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -52,7 +64,7 @@ public final class SealScheduler implements AutoCloseable {
   private static final long REWRITE_BYTES_PER_SECOND = 512 << 10;
 
   /** A compaction also rewrites level 0's overlap, so sealed ranges gather up to this size. */
-  private static final long MAX_UNCOMPACTED_BYTES = 256 << 20;
+  private static final long MAX_UNCOMPACTED_BYTES = 1 << 30;
 
   private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -72,10 +84,10 @@ public final class SealScheduler implements AutoCloseable {
   private final ExecutorService builder =
       Executors.newSingleThreadExecutor(ThreadClass.BACKGROUND.createFactory("segment-sealer-"));
 
-  /** The bytes written in the last complete period and since, by the prefix of the key space. */
-  private Map<Bytes, Long> previousWrites = Map.of();
+  /** The writes of the last complete period and since, by the prefix of the key space. */
+  private Map<Bytes, WriteActivity> previousWrites = Map.of();
 
-  private Map<Bytes, Long> recentWrites = new HashMap<>();
+  private Map<Bytes, WriteActivity> recentWrites = new HashMap<>();
   private long periodStartNanos;
   private boolean hasCompletePeriod;
 
@@ -84,7 +96,9 @@ public final class SealScheduler implements AutoCloseable {
 
   private long nextRewriteNanos;
   private final List<Span> uncompactedRanges = new ArrayList<>();
-  private long uncompactedBytes;
+
+  /** True from the start of a load until its rows are sealed. */
+  private boolean followsLoad;
 
   /**
    * Creates a scheduler that is idle until {@link #startPolling}.
@@ -106,7 +120,7 @@ public final class SealScheduler implements AutoCloseable {
     manifest = sealer.getManifest();
     periodStartNanos = monotonicNanos.getAsLong();
     nextRewriteNanos = periodStartNanos;
-    var _ = sealer.getWriter().takeWrittenBytes();
+    var _ = sealer.getWriter().takeActivities();
   }
 
   public SealScheduler startPolling() {
@@ -133,17 +147,34 @@ public final class SealScheduler implements AutoCloseable {
     if (!hasCompletePeriod) {
       return;
     }
-    try {
-      for (Span span : closedSpans.get()) {
-        for (Span gap : manifest.getSet().listGaps(VersionCodec.getNewestRange(span))) {
-          if (isQuiet(gap) && sealer.getHost().estimateDatabaseBytes(gap) >= MIN_SEALED_BYTES) {
-            sealRange(gap);
-          }
-        }
+    boolean isLoading = sealer.getHost().isLoading();
+    followsLoad |= isLoading;
+    for (Span span : closedSpans.get()) {
+      for (Span gap : manifest.getSet().listGaps(VersionCodec.getNewestRange(span))) {
+        sealGap(gap);
       }
-      rewriteChangedExtents();
-    } finally {
+    }
+    rewriteChangedExtents();
+    if (!isLoading) {
+      followsLoad = false;
       compactSealedRanges();
+    }
+  }
+
+  /**
+   * Rows that are sealed behind a load are still in level 0, whose compaction then drops them. A
+   * load's documents are in the last level already, and wait for its end.
+   */
+  private void sealGap(Span gap) {
+    WriteActivity writes = getRecentWrites(gap);
+    if (writes.getSizeBytes() < BUSY_BYTES) {
+      if (sealer.getHost().estimateDatabaseBytes(gap) >= MIN_SEALED_BYTES) {
+        sealRange(gap, this::isQuiet);
+      }
+    } else if (!writes.isWide()) {
+      Predicate<Span> isDue =
+          rest -> sealer.getHost().estimateDatabaseBytes(rest) >= MIN_LOADED_BYTES;
+      sealRange(new Span(gap.start(), writes.findFirstWrite(gap)), isDue);
     }
   }
 
@@ -161,7 +192,7 @@ public final class SealScheduler implements AutoCloseable {
           if (segment.getOverlayWriteCount() * SegmentManifest.ROWS_PER_OVERLAY_ENTRY
                   > segment.getFile().getRowCount()
               && isQuiet(extent.range())) {
-            sealRange(extent.range());
+            sealRange(extent.range(), this::isQuiet);
           } else if (nowNanos - sinceNanos >= MIN_REWRITE_DELAY_NANOS
               && nowNanos - nextRewriteNanos >= 0) {
             // It does not wait for a quiet period, which a deleted value could await for ever.
@@ -172,8 +203,8 @@ public final class SealScheduler implements AutoCloseable {
         });
   }
 
-  private void sealRange(Span range) {
-    for (Span rest = range; !rest.isEmpty() && isQuiet(rest); ) {
+  private void sealRange(Span range, Predicate<Span> isDue) {
+    for (Span rest = range; !rest.isEmpty() && isDue.test(rest); ) {
       SegmentSealer.Result result = trySealPrefix(rest);
       if (result == null) {
         return;
@@ -196,8 +227,10 @@ public final class SealScheduler implements AutoCloseable {
     updateWrites();
     if (result != null) {
       uncompactedRanges.add(result.range());
-      uncompactedBytes += result.sizeBytes();
-      if (uncompactedBytes >= MAX_UNCOMPACTED_BYTES) {
+      if (SpanSets.normalize(uncompactedRanges).stream()
+              .mapToLong(sealer.getHost()::estimateDatabaseBytes)
+              .sum()
+          >= MAX_UNCOMPACTED_BYTES) {
         compactSealedRanges();
       }
     }
@@ -207,7 +240,6 @@ public final class SealScheduler implements AutoCloseable {
   private void compactSealedRanges() {
     sealer.getHost().compactRanges(List.copyOf(uncompactedRanges));
     uncompactedRanges.clear();
-    uncompactedBytes = 0;
   }
 
   private boolean hasDiskSpace() {
@@ -217,7 +249,11 @@ public final class SealScheduler implements AutoCloseable {
   }
 
   private void updateWrites() {
-    sealer.getWriter().takeWrittenBytes().forEach((k, v) -> recentWrites.merge(k, v, Long::sum));
+    sealer
+        .getWriter()
+        .takeActivities()
+        .forEach(
+            (prefix, writes) -> recentWrites.merge(prefix, writes, WriteActivity::addActivity));
     long nowNanos = monotonicNanos.getAsLong();
     if (nowNanos - periodStartNanos >= QUIET_NANOS) {
       previousWrites = recentWrites;
@@ -228,26 +264,45 @@ public final class SealScheduler implements AutoCloseable {
   }
 
   private boolean isQuiet(Span range) {
-    Bytes prefix = StoreKeys.getKeySpaceRange(range.start()).start();
-    return Math.max(previousWrites.getOrDefault(prefix, 0L), recentWrites.getOrDefault(prefix, 0L))
-        < BUSY_BYTES;
+    return getRecentWrites(range).getSizeBytes() < BUSY_BYTES;
   }
 
-  /** Builds files at background priority, within the node's budget. */
+  /** Returns the writes to the whole key space of {@code range}. */
+  private WriteActivity getRecentWrites(Span range) {
+    Bytes prefix = StoreKeys.getKeySpaceRange(range.start()).start();
+    WriteActivity none = new WriteActivity();
+    return new WriteActivity()
+        .addActivity(previousWrites.getOrDefault(prefix, none))
+        .addActivity(recentWrites.getOrDefault(prefix, none));
+  }
+
+  /**
+   * Builds files within the node's budget. For a load it keeps ordinary priority, since unsealed
+   * rows can overload a node, which then leaves no time for background threads.
+   */
   private final class PacedWorker implements SegmentSealer.Worker {
-    private long stepStartNanos;
+    private long stepStartNanos = System.nanoTime();
+    private long chargedCpuNanos;
 
     @Override
     public void runWork(Runnable work) {
-      stepStartNanos = System.nanoTime();
-      CompletableFuture.runAsync(work, builder).join();
+      Runnable measuredWork =
+          () -> {
+            chargedCpuNanos = THREADS.getCurrentThreadCpuTime();
+            work.run();
+          };
+      CompletableFuture.runAsync(measuredWork, followsLoad ? Runnable::run : builder).join();
     }
 
     @Override
     public boolean finishStep() {
-      long workNanos = System.nanoTime() - stepStartNanos;
-      if (workNanos >= MAX_STEP_NANOS) {
-        LockSupport.parkNanos(budget.chargeWork(BackgroundClass.SEGMENTS, workNanos));
+      if (System.nanoTime() - stepStartNanos >= MAX_STEP_NANOS) {
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        LockSupport.parkNanos(
+            budget.chargeWork(
+                followsLoad ? BackgroundClass.LOADED_SEGMENTS : BackgroundClass.SEGMENTS,
+                cpuNanos - chargedCpuNanos));
+        chargedCpuNanos = cpuNanos;
         stepStartNanos = System.nanoTime();
       }
       return !coordinator.isShutdown();

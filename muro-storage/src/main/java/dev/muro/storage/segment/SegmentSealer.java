@@ -27,6 +27,9 @@ public final class SegmentSealer {
     /** Estimates the bytes of {@code range} in RocksDB. */
     long estimateDatabaseBytes(Span range);
 
+    /** See {@link dev.muro.storage.Store#isLoading}. */
+    boolean isLoading();
+
     /** Makes earlier releases refuse the store, and creates the directory of the segments. */
     void prepareForSegments();
 

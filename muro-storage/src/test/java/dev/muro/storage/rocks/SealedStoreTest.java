@@ -410,6 +410,37 @@ final class SealedStoreTest {
   }
 
   @Test
+  void schedulerSealsBehindALoadInKeyOrder() {
+    AtomicLong clock = new AtomicLong();
+    Span span = Span.ofPrefix(encodeKey(0).slice(1, StoreKeys.PARTITION_PREFIX_LENGTH));
+    try (RocksStore store = RocksStore.open(directory);
+        SealScheduler scheduler =
+            new SealScheduler(
+                store.createSealer(),
+                SegmentLimits.DEFAULT,
+                () -> List.of(span),
+                new BackgroundBudget(clock::get),
+                clock::get)) {
+      SplittableRandom random = new SplittableRandom(1);
+      for (long start = 0; start < 80_000; start += 40_000) {
+        assertThat(store.getSegmentBytes()).isZero();
+        WriteBatch batch = store.createBatch();
+        for (long row = start; row < start + 40_000; row++) {
+          byte[] value = new byte[400];
+          random.nextBytes(value);
+          batch.put(encodeKey(row), Bytes.wrap(value));
+        }
+        store.write(batch);
+        store.flush();
+        clock.addAndGet(TimeUnit.SECONDS.toNanos(6));
+        scheduler.runPass();
+      }
+      assertThat(store.getSegments().getManifest().listExtentRanges())
+          .containsExactly(new Span(VersionCodec.getNewestRange(span).start(), encodeKey(40_000)));
+    }
+  }
+
+  @Test
   void damagedSegmentIsReportedByReadsAndByTheVerifier() throws IOException {
     try (RocksStore store = RocksStore.open(directory)) {
       insertRows(store, 1000);
