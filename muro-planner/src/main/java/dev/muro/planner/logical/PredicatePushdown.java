@@ -171,6 +171,8 @@ public final class PredicatePushdown {
               && operator != ComparisonOperator.IS_NOT_DISTINCT_FROM
               && (isVariableOf(left, variables) || isVariableOf(right, variables));
       case InList(var operand, var _) -> isVariableOf(operand, variables);
+      case Expression.Or(var operands) ->
+          operands.stream().allMatch(operand -> rejectsNull(operand, variables));
       case Expression.Not(Expression.IsNull(var operand)) -> isVariableOf(operand, variables);
       default -> false;
     };

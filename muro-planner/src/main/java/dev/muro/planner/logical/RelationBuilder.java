@@ -325,7 +325,9 @@ public final class RelationBuilder {
   }
 
   private List<Expression> toConjuncts(Expression condition, List<Integer> inputs) {
-    return Expressions.splitConjuncts(conditionFolder.apply(toVariables(condition, inputs)));
+    return Expressions.splitConjuncts(
+        conditionFolder.apply(
+            ConditionNormalizer.normalizeCondition(toVariables(condition, inputs))));
   }
 
   private static Expression foldLimit(@Nullable Expression expression) {

@@ -82,6 +82,11 @@ final class Estimator {
     this.bindsAllParameters = bindsAllParameters;
   }
 
+  /** Returns an estimator for the same values that knows no table's predicates yet. */
+  Estimator createCopy() {
+    return new Estimator(variables, columns, features, evaluation, bindsAllParameters);
+  }
+
   /** Returns whether an estimate so far depends on the value of a parameter. */
   boolean usesParameters() {
     return usesParameters;

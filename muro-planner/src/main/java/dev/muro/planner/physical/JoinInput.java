@@ -10,19 +10,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param variables all variables of the side, whether or not its candidates output them
  * @param rows its rows without an aggregation below the join; a candidate with one has fewer
- * @param table the side's relation if it is one table, in which the join can seek
+ * @param relation null if the side has no relation of its own, in which the join could seek
  */
 record JoinInput(
-    List<Candidate> candidates,
-    BitSet variables,
-    Cardinality rows,
-    Relation.@Nullable Table table) {
+    List<Candidate> candidates, BitSet variables, Cardinality rows, @Nullable Relation relation) {
   static JoinInput of(Relation relation, List<Candidate> candidates) {
     return new JoinInput(
-        candidates,
-        relation.getVariables(),
-        candidates.getFirst().rows(),
-        relation instanceof Relation.Table table ? table : null);
+        candidates, relation.getVariables(), candidates.getFirst().rows(), relation);
+  }
+
+  /** Returns the side's relation if it is one table. */
+  Relation.@Nullable Table table() {
+    return relation instanceof Relation.Table table ? table : null;
   }
 
   JoinInput withCandidates(List<Candidate> others) {

@@ -95,6 +95,7 @@ final class JoinPlanner {
     List<Candidate> candidates = new ArrayList<>();
     Candidate gatheredProbe = gatherBest(probeSide);
     candidates.addAll(planLookupJoins(gatheredProbe, null));
+    addNestedLookup(gatheredProbe, candidates);
     addExchangedJoins(search.atGateway, candidates);
     for (Candidate probe : probeSide.candidates()) {
       if (!probe.isDistributed()) {
@@ -380,6 +381,20 @@ final class JoinPlanner {
     return lookups.planJoins(probe, estimateRows(probe, null), expectedRows).stream()
         .map(join -> checkForcedChoices(join, JoinMethod.LOOKUP, Reduction.NONE))
         .toList();
+  }
+
+  private void addNestedLookup(Candidate probe, List<Candidate> candidates) {
+    Relation build = buildSide.relation();
+    Candidate join =
+        build == null
+                || buildSide.table() != null
+                || buildSide.rows().expected() <= probe.rows().expected()
+            ? null
+            : new NestedLookupPlanner(search, shape, conjuncts)
+                .planJoin(probe, build, estimateRows(probe, null));
+    if (join != null) {
+      candidates.add(checkForcedChoices(join, JoinMethod.LOOKUP, Reduction.NONE));
+    }
   }
 
   /** The child streams and its parent is buffered, unless the kind has no mirror image. */

@@ -10,9 +10,13 @@ import dev.muro.planner.logical.Variables;
 import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
+import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Comparison;
 import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.window.WindowFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -228,16 +232,48 @@ final class OrderPlanner {
         .collect(Collectors.joining(", "));
   }
 
+  /** Returns the goal of a window that {@code filter} limits, as by {@code row_number() <= 10}. */
+  @Nullable Goal findRankLimit(Relation.Filter filter) {
+    Relation input =
+        filter.input() instanceof Relation.Compute compute ? compute.input() : filter.input();
+    if (!(input instanceof Relation.Window window) || !window.partitionKeys().isEmpty()) {
+      return null;
+    }
+    for (Expression conjunct : filter.conjuncts()) {
+      if (conjunct instanceof Comparison(var operator, ColumnReference rank, var bound)
+          && !operator.acceptsOrder(1)
+          && operator.isStrict()
+          && bound.type().kind().isInteger()
+          && Expressions.isRowIndependent(bound)
+          && !Expressions.isVolatile(bound)
+          && window.results().contains(rank.index())
+          && List.of(WindowFunction.ROW_NUMBER, WindowFunction.RANK)
+              .contains(window.calls().get(window.results().indexOf(rank.index())).function())) {
+        Expression zero = Constant.of(0L, bound.type());
+        Expression count =
+            new Expression.Case(
+                List.of(new Comparison(ComparisonOperator.GREATER, bound, zero)),
+                List.of(bound),
+                zero,
+                bound.type());
+        return createGoal(new RowLimit(Expressions.foldConstants(count), RowLimit.ABSENT));
+      }
+    }
+    return null;
+  }
+
+  private Goal createGoal(RowLimit limit) {
+    return new Goal(
+        List.of(),
+        limit,
+        false,
+        limit.count().equals(RowLimit.ABSENT)
+            ? Double.MAX_VALUE
+            : estimateValue(limit.count()) + estimateValue(limit.offset()));
+  }
+
   Candidate planLimit(Relation.Limit limit, BitSet required) {
-    RowLimit rows = limit.limit();
-    Goal goal =
-        new Goal(
-            List.of(),
-            rows,
-            false,
-            rows.count().equals(RowLimit.ABSENT)
-                ? Double.MAX_VALUE
-                : estimateValue(rows.count()) + estimateValue(rows.offset()));
+    Goal goal = createGoal(limit.limit());
     return search.findBest(
         relations.plan(limit.input(), required, goal),
         input -> {

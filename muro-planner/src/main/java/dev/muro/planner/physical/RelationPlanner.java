@@ -183,8 +183,9 @@ final class RelationPlanner {
             : goal.order().isEmpty() && lockCount == filter.conjuncts().size()
                 ? goal.scaleEstimate(1)
                 : Goal.NONE;
+    Goal rankGoal = new OrderPlanner(search).findRankLimit(filter);
     List<Candidate> candidates = new ArrayList<>();
-    for (Candidate input : plan(filter.input(), needed, inputGoal)) {
+    for (Candidate input : plan(filter.input(), needed, rankGoal == null ? inputGoal : rankGoal)) {
       candidates.add(
           input.addOperator(
               node -> new PlanNode.Filter(node, input.resolve(condition)),

@@ -1,5 +1,6 @@
 package dev.muro.planner.physical;
 
+import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.planner.logical.Projection;
@@ -7,6 +8,7 @@ import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.types.SqlArray;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.window.WindowCall;
 import dev.muro.types.window.WindowFrame;
@@ -171,6 +173,23 @@ final class RowExpansionPlanner {
   }
 
   private Candidate applySubplan(Relation.Apply apply, Candidate input, Candidate subplan) {
+    return createApply(
+        input,
+        subplan,
+        RelationPlanner.getKinds(apply.type()).getFirst(),
+        apply.parameterIndexes(),
+        apply.arguments(),
+        apply.guard());
+  }
+
+  /** See {@link PlanNode.Apply}. {@code input} is at the gateway. */
+  Candidate createApply(
+      Candidate input,
+      Candidate subplan,
+      JoinKind kind,
+      List<Integer> parameterIndexes,
+      List<Expression> arguments,
+      Expression guard) {
     // Each run can be a round trip, so an underestimate costs far more here than in a join.
     double runCount = Math.sqrt(input.rows().expected() * input.rows().pessimistic());
     return new Candidate(
@@ -178,17 +197,17 @@ final class RowExpansionPlanner {
             new PlanNode.Apply(
                 input.createNode(),
                 subplan.createNode(),
-                RelationPlanner.getKinds(apply.type()).getFirst(),
+                kind,
                 subplan.variables().size(),
-                apply.parameterIndexes(),
-                input.resolve(apply.arguments()),
-                input.resolve(apply.guard())),
+                parameterIndexes,
+                input.resolve(arguments),
+                input.resolve(guard)),
         List.of(input, subplan),
         concatenate(input.variables(), subplan.variables()),
-        input.rows().scale(apply.type() == JoinType.SINGLE ? 1 : subplan.rows().expected()),
+        input.rows().scale(kind == JoinKind.SINGLE ? 1 : subplan.rows().expected()),
         input.price().then(subplan.price().cost().times(runCount)),
         input.distribution(),
-        () -> "Apply for each " + search.variables.format(apply.arguments(), ", "));
+        () -> "Apply for each " + search.variables.format(arguments, ", "));
   }
 
   Candidate planRecursion(Relation.Recursion recursion) {

@@ -21,6 +21,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class Search {
 
   /** Outweighs all forced choices: only the root stage can scan a shared result. */
   private static final int SHARED_SCAN_VIOLATION_COUNT = 1000;
+
+  /** Bounds the planning time, which would be exponential in the depth of nested joins. */
+  private static final int MAX_NESTED_SEARCH_COUNT = 16;
 
   /** What a search assumes about the statement. */
   enum Mode {
@@ -87,6 +91,9 @@ final class Search {
 
   private int filterCount;
 
+  /** Shared with the nested searches. */
+  private AtomicInteger nestedSearchCount = new AtomicInteger();
+
   Search(
       Variant variant,
       PlanningEnvironment environment,
@@ -126,6 +133,26 @@ final class Search {
             folder,
             pricer)
         : this;
+  }
+
+  /**
+   * Returns a search for a relation of this one with further predicates, or null if there have been
+   * too many. It has its own estimates.
+   */
+  @Nullable Search tryCreateNestedSearch() {
+    if (nestedSearchCount.incrementAndGet() > MAX_NESTED_SEARCH_COUNT) {
+      return null;
+    }
+    Search nested =
+        new Search(
+            createLocalSearch().variant,
+            environment,
+            variables,
+            estimator.createCopy(),
+            folder,
+            pricer);
+    nested.nestedSearchCount = nestedSearchCount;
+    return nested;
   }
 
   double computeScore(Candidate candidate) {

@@ -29,13 +29,13 @@ record FilterPlanner(BindContext context) {
       }
     }
     for (Expression conjunct : conjuncts) {
-      Expression key = findSubqueryKey(input, conjunct);
-      if (key != null && context.getSubqueryJoins().chooseNestedForm()) {
+      List<Expression> keys = findKeys(input, conjunct);
+      if (keys.stream().anyMatch(context::hasDeferredValue)
+          && context.getSubqueryJoins().chooseNestedForm()) {
         List<Expression> others =
             conjuncts.stream().filter(each -> !each.equals(conjunct)).toList();
         return new BlockPlanner(context)
-            .supplyDeferredValues(
-                applyConjuncts(input.filter(List.of(conjunct)), others), List.of(key));
+            .supplyDeferredValues(applyConjuncts(input.filter(List.of(conjunct)), others), keys);
       }
     }
     if (!context.getRoutineUsage().needsGateway()
@@ -58,10 +58,26 @@ record FilterPlanner(BindContext context) {
   }
 
   /**
-   * Returns the operand that {@code conjunct} compares with an indexed column of {@code input}, if
-   * it has a subquery and is the same for all rows.
+   * Returns the operands that {@code conjunct}, or each branch of it, compares with an indexed
+   * column of {@code input}, if they are the same for all rows. Otherwise the list is empty.
    */
-  private @Nullable Expression findSubqueryKey(Relation input, Expression conjunct) {
+  private List<Expression> findKeys(Relation input, Expression conjunct) {
+    if (!context.hasDeferredValue(conjunct)) {
+      return List.of();
+    }
+    List<Expression> keys = new ArrayList<>();
+    for (Expression branch :
+        conjunct instanceof Expression.Or(var branches) ? branches : List.of(conjunct)) {
+      Expression key = findKey(input, branch);
+      if (key == null) {
+        return List.of();
+      }
+      keys.add(key);
+    }
+    return keys;
+  }
+
+  private @Nullable Expression findKey(Relation input, Expression conjunct) {
     List<Expression> operands =
         (conjunct instanceof Expression.Comparison
                 || (conjunct instanceof Expression.Call call
@@ -70,7 +86,6 @@ record FilterPlanner(BindContext context) {
             : List.of();
     for (List<Expression> sides : List.of(operands, operands.reversed())) {
       if (!sides.isEmpty()
-          && context.hasDeferredValue(sides.getLast())
           && input.columns().contains(sides.getFirst())
           && LogicalPlans.isIndexed(input.plan(), input.columns().indexOf(sides.getFirst()))
           && isIndependentOf(sides.getLast(), input.columns())) {
