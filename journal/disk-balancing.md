@@ -42,6 +42,11 @@ The simulator is harsher than the real run, since each received copy starts a co
 `FullSizePlacementTest` loads 6 TB onto disks that end 80% full, and copies 247 GB, or 4.1%. The first two minutes of requests then move another 990 GB
 to spread the leaders, as they did before (940 GB).
 
+## A disk that stays full
+
+Four sites of two nodes shared a `tmpfs` of 900 MB per site. In the first run the load stopped for good: `hq` held 447 MB of live bytes and 283 MB of logs, and refused new data,
+while the allocator still assumed the whole disk. It also gave `hq` its leader back ten times, which the node refused. Now a file system that has refused data for a minute has its present capacity, and gets no leader.
+
 ## The size of a group
 
 A cut costs a second participant for each commit that spans it. A large group costs its indivisibility, which I took as its bytes times the duration of their copy.

@@ -21,6 +21,7 @@ import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.common.ClusterTopology;
@@ -319,15 +320,25 @@ final class GlobalAllocator {
     holdEndSeconds.values().removeIf(seconds -> seconds < nowSeconds);
     Set<NodeId> suspectNodes = findSuspectNodes();
     Map<GroupId, Action> pendingMoves = executor.getPendingActions();
+    Catalog catalog = dependencies.catalog().get();
+    Families families =
+        Families.of(
+            catalog,
+            policy.constraints(),
+            design.listExpectedRewriteSpans(),
+            listUncommittedPlacements());
+    policy
+        .maxCommitSeconds()
+        .forEach(
+            (name, seconds) ->
+                catalog
+                    .findTable(name)
+                    .ifPresent(table -> families.limitCommits(table.listKeySpaces(), seconds)));
     return Optional.of(
         new ClusterState(
             topology.getSnapshot(),
             design.applyCapacities(costModel),
-            Families.of(
-                dependencies.catalog().get(),
-                policy.constraints(),
-                design.listExpectedRewriteSpans(),
-                listUncommittedPlacements()),
+            families,
             listCurrentGroups(suspectNodes, pendingMoves),
             pendingMoves,
             suspectNodes,
@@ -357,7 +368,7 @@ final class GlobalAllocator {
                 new ControlProtocol.Proposed(
                     new AllocatorControl.Proposal(
                         LayoutProposal.proposeLayout(assumed, workload),
-                        workload.computeOperationsPerSecond(_ -> true))));
+                        LayoutProposal.computeOperationsPerSecond(assumed, workload))));
   }
 
   CompletableFuture<ControlProtocol.Response> handleRequest(ControlProtocol.Request request) {

@@ -31,8 +31,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,12 +174,24 @@ class AllocatorNodeTest {
     database.simulation.runUntil(this::hasRegionalLayout, Duration.ofSeconds(30));
     database.simulation.runFor(Duration.ofSeconds(10));
     int moveCount = listMoves().size();
+    Map<GroupId, NodeId> leaders =
+        getLayout().getRoutes().stream()
+            .collect(Collectors.toMap(GroupRoute::getGroupId, GroupRoute::leader));
     sharesRegionTwo = true;
 
     database.simulation.runFor(Duration.ofSeconds(100));
 
     assertThat(hasRegionalLayout()).isTrue();
-    assertThat(listMoves()).hasSize(moveCount);
+    // Nine in ten requests are reads, so each of the two regions gets read leases, once.
+    assertThat(listMoves().stream().skip(moveCount).map(MoveRecord::decision))
+        .allSatisfy(
+            decision -> {
+              Assignment target = ((Action.Reassign) decision.action()).target();
+              assertThat(target.readLeaseHolders()).isNotEmpty();
+              assertThat(target.leader()).isEqualTo(leaders.get(decision.groupId()));
+            })
+        .extracting(Decision::groupId)
+        .doesNotHaveDuplicates();
   }
 
   /** The delays fall between and into the steps of a split, a move of all copies, and a merge. */

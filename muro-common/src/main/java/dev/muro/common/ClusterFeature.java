@@ -8,6 +8,7 @@ package dev.muro.common;
 public enum ClusterFeature {
   WHOLE_SLICES(10, "a table with whole slices"),
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
+  COMMIT_LIMITS(10, "a limit on commits"),
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
   INCLUDED_COLUMNS(10, "an index with INCLUDE"),
   TAILS(10, "reads of a parent's first rows from its tail"),

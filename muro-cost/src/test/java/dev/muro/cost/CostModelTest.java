@@ -109,6 +109,6 @@ class CostModelTest {
     List<Demand> demands =
         SITES.stream().map(site -> new Demand(site, 100, 0, commitsPerSecond, 1e4, 0)).toList();
     return Objective.TRANSACTIONAL.computeScore(
-        placementCosts.estimateWorkload(placement, demands, 1e6));
+        placementCosts.estimateWorkload(placement, demands, 1e6, 1));
   }
 }

@@ -52,6 +52,7 @@ class OperatorProcedureTest extends ClusterTestBase {
         "CALL muro.pause_allocator()",
         "CALL muro.set_allocator('mode', 'replicate-hot')",
         "CALL muro.set_allocator('alpha', '0.25')",
+        "CALL muro.set_commit_limit('ledger', 50)",
         "CALL muro.set_constraint('ledger', 3, 's0, s1, s3')",
         "CALL muro.announce_peak('s1', 20000, now() + interval '1 day', now() + interval '2 days')");
 
@@ -61,6 +62,11 @@ class OperatorProcedureTest extends ClusterTestBase {
         .containsExactly("ledger|3|s0,s1,s3");
     assertThat(executeSql("SELECT site, operations_per_second FROM muro.peaks"))
         .containsExactly("s1|20000");
+    assertThat(executeSql("SELECT * FROM muro.commit_limits")).containsExactly("ledger|50");
+    assertThat(
+            executeSql(
+                "CALL muro.set_commit_limit('ledger', NULL)", "SELECT * FROM muro.commit_limits"))
+        .isEmpty();
     assertThat(
             executeSql(
                 "CALL muro.drop_constraint('ledger')", "SELECT * FROM muro.placement_constraints"))
@@ -89,6 +95,8 @@ class OperatorProcedureTest extends ClusterTestBase {
     assertSqlState("22P02", "CALL muro.split_rows('notes', 'five', NULL)");
     assertSqlState("22023", "CALL muro.set_allocator('alpha', '2')");
     assertSqlState("22023", "CALL muro.set_constraint('notes', 4, 's0,s1,s2')");
+    assertSqlState("22023", "CALL muro.set_commit_limit('notes', 0)");
+    assertSqlState("42P01", "CALL muro.set_commit_limit('missing', 50)");
     assertSqlState("25001", "BEGIN; CALL muro.pause_allocator()");
   }
 }

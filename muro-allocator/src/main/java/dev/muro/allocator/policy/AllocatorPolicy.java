@@ -7,8 +7,10 @@ import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's durable instructions to the allocator.
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
  *     because a read of a parent's newest rows that misses its tail seeks in several slices. Turn
  *     it on for a history that exceeds the memory or has a retention period; see
  *     journal/whole-slices.md
+ * @param maxCommitSeconds by table name: how long leases and further copies may make a commit take
  */
 public record AllocatorPolicy(
     boolean paused,
@@ -32,9 +35,10 @@ public record AllocatorPolicy(
     double surgeShare,
     Map<String, PlacementConstraint> constraints,
     List<Peak> peaks,
-    @AddedField boolean slicesHistories) {
+    @AddedField boolean slicesHistories,
+    @AddedField Map<String, Double> maxCommitSeconds) {
   public static final AllocatorPolicy DEFAULT =
-      new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of(), false);
+      new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of(), false, Map.of());
 
   private static final int MAX_ENTRY_COUNT = 1000;
 
@@ -55,11 +59,7 @@ public record AllocatorPolicy(
      * Off, because every commit then waits for ten sites; see journal/joint-search.md.
      */
     REPLICATE_HOT,
-    /**
-     * As {@code JOINT}, and gives each site with recurring spikes a copy, up to six in all. Off,
-     * because each commit then reaches up to five followers instead of two. Turn it on if most
-     * requests come in such spikes, whose score it halves; see journal/steady-layouts.md.
-     */
+    /** The same as {@code JOINT}. Policies of releases up to 0.6.0 store it. */
     FOLLOW_SPIKES;
 
     /** Returns whether fragmentation, placement and plans are chosen together. */
@@ -69,7 +69,7 @@ public record AllocatorPolicy(
 
     /** Returns the name that SQL uses. */
     public String getSqlName() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+      return (isJoint() ? JOINT : this).name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 
@@ -99,25 +99,28 @@ public record AllocatorPolicy(
   }
 
   public AllocatorPolicy withPaused(boolean value) {
-    return new AllocatorPolicy(value, mode, alpha, surgeShare, constraints, peaks, slicesHistories);
+    return new AllocatorPolicy(
+        value, mode, alpha, surgeShare, constraints, peaks, slicesHistories, maxCommitSeconds);
   }
 
   public AllocatorPolicy withMode(Mode value) {
     return new AllocatorPolicy(
-        paused, value, alpha, surgeShare, constraints, peaks, slicesHistories);
+        paused, value, alpha, surgeShare, constraints, peaks, slicesHistories, maxCommitSeconds);
   }
 
   public AllocatorPolicy withAlpha(double value) {
     return new AllocatorPolicy(
-        paused, mode, value, surgeShare, constraints, peaks, slicesHistories);
+        paused, mode, value, surgeShare, constraints, peaks, slicesHistories, maxCommitSeconds);
   }
 
   public AllocatorPolicy withSurgeShare(double value) {
-    return new AllocatorPolicy(paused, mode, alpha, value, constraints, peaks, slicesHistories);
+    return new AllocatorPolicy(
+        paused, mode, alpha, value, constraints, peaks, slicesHistories, maxCommitSeconds);
   }
 
   public AllocatorPolicy withSlicing(boolean value) {
-    return new AllocatorPolicy(paused, mode, alpha, surgeShare, constraints, peaks, value);
+    return new AllocatorPolicy(
+        paused, mode, alpha, surgeShare, constraints, peaks, value, maxCommitSeconds);
   }
 
   /** Returns whether the cluster may change table layouts by itself. */
@@ -125,8 +128,17 @@ public record AllocatorPolicy(
     return !paused && mode.isJoint();
   }
 
+  /** Returns this policy with a limit for {@code tableName}, or without one for null. */
+  public AllocatorPolicy withCommitLimit(String tableName, @Nullable Double maxSeconds) {
+    Map<String, Double> limits = new TreeMap<>(maxCommitSeconds);
+    limits.compute(tableName, (_, _) -> maxSeconds);
+    return new AllocatorPolicy(
+        paused, mode, alpha, surgeShare, constraints, peaks, slicesHistories, limits);
+  }
+
   public AllocatorPolicy withoutConstraints() {
-    return new AllocatorPolicy(paused, mode, alpha, surgeShare, Map.of(), peaks, slicesHistories);
+    return new AllocatorPolicy(
+        paused, mode, alpha, surgeShare, Map.of(), peaks, slicesHistories, maxCommitSeconds);
   }
 
   /** Returns this policy with {@code peak}, and without those that it replaces or that are over. */
@@ -142,6 +154,6 @@ public record AllocatorPolicy(
             .filter(other -> other.endNanos() > nowNanos && other.operationsPerSecond() > 0)
             .toList();
     return new AllocatorPolicy(
-        paused, mode, alpha, surgeShare, constraints, changed, slicesHistories);
+        paused, mode, alpha, surgeShare, constraints, changed, slicesHistories, maxCommitSeconds);
   }
 }

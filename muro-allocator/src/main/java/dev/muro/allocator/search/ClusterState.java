@@ -71,6 +71,13 @@ public record ClusterState(
     return assignment.voters().stream().anyMatch(suspectNodes::contains);
   }
 
+  /** Returns whether {@code target} replaces the unavailable copies of {@code current}. */
+  boolean isEarlyRepair(Placement current, Placement target) {
+    return target.copies().size() == current.copies().size()
+        && hasUnavailableCopy(current)
+        && !hasUnavailableCopy(target);
+  }
+
   boolean hasUnavailableCopy(Placement placement) {
     return !placement.copies().stream().allMatch(this::isAvailable);
   }

@@ -1,78 +1,75 @@
 package dev.muro.allocator.search;
 
 import dev.muro.common.SiteId;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sites that have recently been a group's busiest, while the clients of its previous leader
- * site continued. The leader follows their spikes among the copies. Only the first spike gets a
- * copy, and later a site that stays the busiest for much longer than any spike.
+ * site continued, and what their spikes have cost without the leader.
  */
 final class CompetingSites {
-  /** Several spikes long. */
-  private static final double RETENTION_SECONDS = 900;
+  /** Several spikes long. The copies of the sites stay as long. */
+  static final double RETENTION_SECONDS = 900;
 
-  /** Half of the time for which spikes must have lasted before sites compete. */
-  private static final double MIN_SPIKE_SECONDS = 20;
-
-  /** Demand that ends sooner counts as a spike, however short the earlier ones were. */
-  private static final double MIN_LASTING_SECONDS = 150;
-
-  /** Lasting demand is this many times as long as the longest spike, which bounds the copies. */
-  private static final double LASTING_FACTOR = 2;
+  private record Spikes(PaybackRule.Evidence evidence, double lastSeconds) {}
 
   private final Map<SiteId, Double> lastBusiestSeconds = new TreeMap<>();
+  private final Map<SiteId, Spikes> spikesBySite = new TreeMap<>();
   private @Nullable SiteId homeSite;
-  private @Nullable SiteId busiestSite;
-  private double spikeStartSeconds;
-  private double longestSpikeSeconds;
-  private boolean hasCopied;
 
+  /** Records that {@code site} has or gets the leader for being the busiest. */
   void recordBusiestSite(SiteId site, double nowSeconds) {
-    if (!site.equals(busiestSite)) {
-      if (hasSeveralSites(nowSeconds)) {
-        longestSpikeSeconds = Math.max(longestSpikeSeconds, measureSpikeSeconds(nowSeconds));
-      } else {
-        homeSite = busiestSite;
-        longestSpikeSeconds = 0;
-        hasCopied = false;
-      }
-      busiestSite = site;
-      spikeStartSeconds = nowSeconds;
-    }
+    removeExpiredSites(nowSeconds);
+    homeSite = lastBusiestSeconds.isEmpty() ? site : homeSite;
     lastBusiestSeconds.put(site, nowSeconds);
+    spikesBySite.remove(site);
   }
 
-  private double measureSpikeSeconds(double nowSeconds) {
-    return busiestSite == null || isHomeSite(busiestSite) ? 0 : nowSeconds - spikeStartSeconds;
+  /** Continues the competition of {@code other}, whose group this one's was a part of. */
+  void copyFrom(CompetingSites other) {
+    lastBusiestSeconds.putAll(other.lastBusiestSeconds);
+    homeSite = other.homeSite;
   }
 
   /** Returns whether several sites compete at {@code nowSeconds}. */
   boolean hasSeveralSites(double nowSeconds) {
-    lastBusiestSeconds.values().removeIf(seconds -> nowSeconds - seconds > RETENTION_SECONDS);
+    removeExpiredSites(nowSeconds);
     return lastBusiestSeconds.size() > 1;
   }
 
-  /** Returns whether {@code site} had the leader before the first spike. */
-  boolean isHomeSite(SiteId site) {
-    return site.equals(homeSite);
+  /**
+   * Returns the one of {@code sites} whose last spike is the oldest. The first leader's has none.
+   */
+  Optional<SiteId> findOldestGuest(List<SiteId> sites) {
+    return lastBusiestSeconds.entrySet().stream()
+        .filter(entry -> sites.contains(entry.getKey()) && !entry.getKey().equals(homeSite))
+        .min(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey);
   }
 
-  void recordCopy() {
-    hasCopied = true;
+  private void removeExpiredSites(double nowSeconds) {
+    lastBusiestSeconds.values().removeIf(seconds -> nowSeconds - seconds > RETENTION_SECONDS);
   }
 
-  /** Returns whether the busiest site may get a copy at {@code nowSeconds}. */
-  boolean mayCopy(double nowSeconds) {
-    return !hasCopied
-        || measureSpikeSeconds(nowSeconds)
-            > Math.max(MIN_LASTING_SECONDS, LASTING_FACTOR * longestSpikeSeconds);
-  }
-
-  /** Returns how long a new spike is expected to last, or 0 without earlier ones. */
-  double getExpectedSpikeSeconds(double nowSeconds) {
-    return hasSeveralSites(nowSeconds) ? MIN_SPIKE_SECONDS : 0;
+  /**
+   * Records that a leader at {@code site} would have gained {@code gain} per second in this round,
+   * and returns the sum over its recent spikes.
+   */
+  PaybackRule.Evidence recordForgoneGain(SiteId site, double gain, RoundContext.Times times) {
+    spikesBySite
+        .values()
+        .removeIf(spikes -> times.nowSeconds() - spikes.lastSeconds() > RETENTION_SECONDS);
+    Spikes earlier = spikesBySite.get(site);
+    PaybackRule.Evidence sum =
+        new PaybackRule.Evidence(
+            gain * times.elapsedSeconds()
+                + (earlier == null ? 0 : earlier.evidence().forgoneScore()),
+            times.elapsedSeconds() + (earlier == null ? 0 : earlier.evidence().seconds()));
+    spikesBySite.put(site, new Spikes(sum, times.nowSeconds()));
+    return sum;
   }
 }

@@ -38,6 +38,7 @@ public final class Families {
   private final Map<Integer, PlacementConstraint> constraints;
   private final List<Span> rewrittenSpans;
   private final Set<Integer> secondaryColumnGroupIds;
+  private final Map<Integer, Double> maxCommitSecondsByKeySpace = new HashMap<>();
 
   /** The first key space that only an open transaction can have allocated. */
   private final int nextKeySpaceId;
@@ -153,6 +154,22 @@ public final class Families {
   /** Returns whether a rewrite arranges any of the normalized {@code spans}, or is about to. */
   boolean isRewriting(List<Span> spans) {
     return !rewrittenSpans.isEmpty() && !SpanSets.intersect(rewrittenSpans, spans).isEmpty();
+  }
+
+  /** Limits the commits to {@code keySpaceIds}. Call it before the search gets this index. */
+  public void limitCommits(List<Integer> keySpaceIds, double maxSeconds) {
+    keySpaceIds.forEach(id -> maxCommitSecondsByKeySpace.merge(id, maxSeconds, Math::min));
+  }
+
+  /** Returns the lowest limit on commits to the normalized {@code spans}; infinite without one. */
+  double getMaxCommitSeconds(List<Span> spans) {
+    return maxCommitSecondsByKeySpace.isEmpty()
+        ? Double.POSITIVE_INFINITY
+        : cutByKeySpace(spans).keySet().stream()
+            .mapToDouble(
+                id -> maxCommitSecondsByKeySpace.getOrDefault(id, Double.POSITIVE_INFINITY))
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
   }
 
   boolean isSecondaryColumnGroup(int keySpaceId) {

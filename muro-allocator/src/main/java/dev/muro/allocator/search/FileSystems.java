@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,6 +15,11 @@ import java.util.Objects;
 final class FileSystems {
   /** Several compactions of a load. Other programs' files count after one or two such periods. */
   private static final double PERIOD_SECONDS = 600;
+
+  /**
+   * A file system that has refused new data for this long has no more than its present capacity.
+   */
+  private static final double MAX_LOW_SECONDS = 60;
 
   /** Longer than the leaders of a split group report its bytes twice. */
   private static final double EXCESS_CONFIRMATION_SECONDS = 15;
@@ -36,6 +42,7 @@ final class FileSystems {
     private long previousMaxBytes;
     private long maxBytes;
     private double excessSeconds;
+    private double lowSeconds;
   }
 
   private final Map<Key, Window> windows = new HashMap<>();
@@ -59,6 +66,15 @@ final class FileSystems {
       window.maxBytes = 0;
     }
     window.maxBytes = Math.max(window.maxBytes, freeBytes + liveBytes);
+    boolean isLow =
+        totalBytes > 0 && DiskSpace.classify(freeBytes, totalBytes) != DiskSpace.AVAILABLE;
+    window.lowSeconds = isLow ? window.lowSeconds + elapsedSeconds : 0;
+    if (window.lowSeconds >= MAX_LOW_SECONDS) {
+      window.lowSeconds = 0;
+      window.elapsedSeconds = 0;
+      window.previousMaxBytes = 0;
+      window.maxBytes = freeBytes + liveBytes;
+    }
     long capacityBytes = Math.max(window.previousMaxBytes, window.maxBytes);
     return totalBytes > 0 ? Math.min(totalBytes, capacityBytes) : capacityBytes;
   }

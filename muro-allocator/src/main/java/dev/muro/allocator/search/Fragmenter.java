@@ -202,7 +202,10 @@ final class Fragmenter {
     if (group.sizeBytes() > MAX_REFERENCE_BYTES && otherSpans.isEmpty()) {
       return false;
     }
-    return search.prefersReadLeases(current, Traffic.of(observations));
+    // Written rows are first cut by origin, since leases leave their commits remote.
+    Traffic traffic = Traffic.of(observations);
+    return search.prefersReadLeases(
+        current, new Traffic(traffic.demands(), traffic.hotRowDemands(), traffic.sampleCount()));
   }
 
   private String describeSegment(Family family, @Nullable SiteId site) {

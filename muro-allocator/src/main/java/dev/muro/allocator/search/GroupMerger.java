@@ -180,6 +180,11 @@ final class GroupMerger {
         && !hasOwnClients
         && !mayBeWritten
         && (sizeLimits.fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
+        && !round
+            .getSearch(anchor)
+            .exceedsCommitLimit(
+                anchor.assignment().toPlacement(round.topology),
+                round.createOptions(group).getDemand())
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");
     }

@@ -8,12 +8,14 @@ import dev.muro.common.SpanSets;
 import dev.muro.cost.Cost;
 import dev.muro.cost.Placement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,9 +31,6 @@ final class GroupOptions {
 
   /** A first stage with a larger share of the bytes would not arrive much sooner than all. */
   private static final double MAX_STAGE_SHARE = 0.25;
-
-  /** Above this rate, read leases are almost never valid. */
-  static final double MAX_LEASED_COMMITS_PER_SECOND = 5;
 
   private final ClusterState cluster;
   private final PlacementSearch search;
@@ -53,7 +52,8 @@ final class GroupOptions {
                 ? traffic.removeRareOrigins(current.leader())
                 : traffic,
             state.sizeBytes(),
-            cluster.copyGains().computeGains(state.bytesByKeySpace()));
+            cluster.copyGains().computeGains(state.bytesByKeySpace()),
+            cluster.families().getMaxCommitSeconds(state.spans()));
     this.currentScore = search.computeScore(current, demand);
   }
 
@@ -110,7 +110,7 @@ final class GroupOptions {
     }
     Map<SiteId, Double> gains = new TreeMap<>(demand.copyGains());
     gains.keySet().retainAll(current.copies());
-    return new GroupDemand(demand.traffic(), demand.sizeBytes(), gains);
+    return new GroupDemand(demand.traffic(), demand.sizeBytes(), gains, demand.maxCommitSeconds());
   }
 
   MoveOption findBestWithoutCopying() {
@@ -120,7 +120,7 @@ final class GroupOptions {
   /**
    * Returns the best of {@code whole} and the options that give further copies to a part only: the
    * key spaces that analytic queries read, the busy ones of a read-mostly group, or those that no
-   * request writes.
+   * request writes. Key spaces that another site uses can also go there.
    */
   MoveOption considerPartialCopies(MoveOption whole) {
     List<MoveOption> parts = new ArrayList<>();
@@ -135,14 +135,16 @@ final class GroupOptions {
     }
     if (demand.traffic().getSnapshotReaderSites().stream()
         .anyMatch(site -> !site.equals(current.leader()))) {
-      (demand.traffic().getCommitsPerSecond() < MAX_LEASED_COMMITS_PER_SECOND
-              ? listColdKeySpaceSets()
-              : listWrittenKeySpaceSets())
-          .stream()
-              .map(cold -> evaluatePart(cold, true))
-              .filter(part -> !part.target().readLeaseSites().isEmpty())
-              .forEach(parts::add);
+      Stream.of(
+              demand.traffic().isReadMostly() ? listColdKeySpaceSets() : List.<Set<Integer>>of(),
+              listWrittenKeySpaceSets())
+          .flatMap(List::stream)
+          .distinct()
+          .map(cold -> evaluatePart(cold, true))
+          .filter(part -> !part.target().readLeaseSites().isEmpty())
+          .forEach(parts::add);
     }
+    listKeySpaceSetsByOrigin().forEach(ids -> parts.add(evaluatePart(ids, true)));
     if (demand
         .traffic()
         .findHomeSite()
@@ -155,6 +157,36 @@ final class GroupOptions {
         .filter(part -> computeNetGain(part) > Math.max(0, computeNetGain(whole)))
         .max(Comparator.comparingDouble(this::computeNetGain))
         .orElse(whole);
+  }
+
+  /** Returns, for each site, the key spaces that it uses most although another uses their roots. */
+  private Collection<Set<Integer>> listKeySpaceSetsByOrigin() {
+    if (!isDivisible() || demand.traffic().demands().size() < 2) {
+      return List.of();
+    }
+    Map<Integer, SiteId> homesByKeySpace = new TreeMap<>();
+    group.observations().stream()
+        .filter(observation -> cluster.families().containsKeySpace(observation.getKeySpaceId()))
+        .collect(Collectors.groupingBy(Observation::getKeySpaceId))
+        .forEach(
+            (id, observations) -> {
+              GroupWorkload part = GroupWorkload.of(group.state(), observations);
+              part.traffic()
+                  .findHomeSite()
+                  .filter(_ -> part.traffic().isSignificant() && !part.isDominatedByFewSamples())
+                  .ifPresent(site -> homesByKeySpace.put(id, site));
+            });
+    SiteId groupHome = demand.traffic().findHomeSite().orElse(current.leader());
+    Map<SiteId, Set<Integer>> idsBySite = new TreeMap<>();
+    homesByKeySpace.forEach(
+        (id, site) -> {
+          int rootId = cluster.families().getFamily(id).keySpaceIds().getFirst();
+          if (!site.equals(homesByKeySpace.getOrDefault(rootId, groupHome))) {
+            idsBySite.computeIfAbsent(site, _ -> new TreeSet<>()).add(id);
+          }
+        });
+    Set<Integer> allIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    return idsBySite.values().stream().filter(ids -> !ids.containsAll(allIds)).toList();
   }
 
   /** Returns the options that move only the key spaces with the most requests per byte. */
@@ -262,9 +294,14 @@ final class GroupOptions {
     Map<Integer, Long> remainingBytes = new TreeMap<>(group.state().bytesByKeySpace());
     remainingBytes.keySet().retainAll(remainingKeySpaces);
 
-    GroupDemand moved = createDemand(select.apply(remains.negate()), movedBytes);
+    GroupDemand moved =
+        createDemand(
+            select.apply(remains.negate()),
+            movedBytes,
+            SpanSets.subtract(group.state().spans(), listSpans(remainingKeySpaces)));
     Placement target = search.findBest(current, moved);
-    GroupDemand remaining = createDemand(select.apply(remains), remainingBytes);
+    GroupDemand remaining =
+        createDemand(select.apply(remains), remainingBytes, listSpans(remainingKeySpaces));
     Placement remainder = placesRemainder ? search.findBest(current, remaining) : current;
     Cost atTarget =
         search.estimateWorkload(
@@ -293,11 +330,13 @@ final class GroupOptions {
         target, listSpans(remainingKeySpaces), sumBytes(movedBytes.keySet()), gain);
   }
 
-  private GroupDemand createDemand(Traffic traffic, Map<Integer, Long> bytesByKeySpace) {
+  private GroupDemand createDemand(
+      Traffic traffic, Map<Integer, Long> bytesByKeySpace, List<Span> spans) {
     return new GroupDemand(
         traffic,
         sumBytes(bytesByKeySpace.keySet()),
-        cluster.copyGains().computeGains(bytesByKeySpace));
+        cluster.copyGains().computeGains(bytesByKeySpace),
+        cluster.families().getMaxCommitSeconds(spans));
   }
 
   private double computeNetGain(MoveOption option) {

@@ -57,6 +57,18 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
         .toList();
   }
 
+  /** Returns the rate of the operations that {@link #attributeWorkload} attributes. */
+  static double computeOperationsPerSecond(ClusterState cluster, Workload workload) {
+    Map<SiteId, Double> peakFactors = computePeakFactors(cluster, workload);
+    return cluster.topology().getSites().stream()
+        .filter(cluster::isAvailable)
+        .mapToDouble(
+            site ->
+                peakFactors.getOrDefault(site, 1.0)
+                    * workload.computeOperationsPerSecond(site::equals))
+        .sum();
+  }
+
   /** Returns the factors that raise each site's present traffic to its announced peak. */
   private static Map<SiteId, Double> computePeakFactors(ClusterState cluster, Workload workload) {
     Map<SiteId, Double> factors = new HashMap<>();
@@ -85,13 +97,22 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
         && hasFewSamplesFrom(site);
   }
 
+  /** Returns the request rate of {@code site}, less two standard errors of its sampling. */
+  double estimateMinRequestsPerSecondFrom(SiteId site) {
+    return traffic.getRequestsPerSecondFrom(site)
+        * Math.max(0, 1 - 2 / Math.sqrt((double) countSamplesFrom(site)));
+  }
+
   private boolean hasFewSamplesFrom(SiteId site) {
+    return countSamplesFrom(site) < Traffic.MIN_SAMPLE_COUNT / 2;
+  }
+
+  private long countSamplesFrom(SiteId site) {
     return observations.stream()
-            .filter(observation -> observation.origin().equals(site))
-            .mapToInt(Observation::sampleIndex)
-            .distinct()
-            .count()
-        < Traffic.MIN_SAMPLE_COUNT / 2;
+        .filter(observation -> observation.origin().equals(site))
+        .mapToInt(Observation::sampleIndex)
+        .distinct()
+        .count();
   }
 
   /** Returns whether one of the newest reports has an access from {@code origin}. */

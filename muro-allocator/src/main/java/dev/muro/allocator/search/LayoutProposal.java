@@ -41,6 +41,11 @@ public final class LayoutProposal {
     return proposeLayout(cluster, workload, Margins.DEFAULT);
   }
 
+  /** Returns the rate of the operations that the parts' costs cover, with announced peaks. */
+  public static double computeOperationsPerSecond(ClusterState cluster, Workload workload) {
+    return GroupWorkload.computeOperationsPerSecond(cluster, workload);
+  }
+
   static List<Part> proposeLayout(ClusterState cluster, Workload workload, Margins margins) {
     RoundContext.Times times = new RoundContext.Times(0, 0, workload.durationSeconds());
     LayoutProposal proposal =

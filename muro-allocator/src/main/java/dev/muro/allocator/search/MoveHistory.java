@@ -165,6 +165,7 @@ final class MoveHistory {
     copy.maySpread = maySpread;
     copy.hasSpread = true;
     copy.evictingNodes.addAll(evictingNodes);
+    copy.competingSites.copyFrom(competingSites);
     copy.recordLoadSplit();
     return copy;
   }
@@ -278,6 +279,11 @@ final class MoveHistory {
     return opportunitySeconds
         >= Math.min(
             MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
+  }
+
+  /** Returns whether the opportunity has outlasted the windows that mix two spikes. */
+  boolean hasOutlastedSpikes() {
+    return opportunitySeconds >= MAX_CONFIRMATION_SECONDS;
   }
 
   /** Returns for how long the group has had no move. */
@@ -468,9 +474,15 @@ final class MoveHistory {
     return opportunitySeconds;
   }
 
-  /** Returns what the current opportunity would have saved so far. */
-  double getForgoneScore() {
-    return forgoneScore;
+  PaybackRule.Evidence getEvidence() {
+    return new PaybackRule.Evidence(forgoneScore, opportunitySeconds);
+  }
+
+  /** Returns whether the last move ended read leases, whose readers may still be there. */
+  boolean hasRecentRevocation(double nowSeconds) {
+    return previousShape != null
+        && previousShape.hasReadLeases()
+        && nowSeconds - lastMoveSeconds < REVERSAL_MEMORY_SECONDS;
   }
 
   /** Returns whether the opportunity has lasted long enough to leave {@code current}. */
@@ -504,7 +516,8 @@ final class MoveHistory {
       boolean reversal = isReversal(Shape.of(target), nowSeconds);
       reversalCount = reversal ? Math.min(reversalCount + 1, MAX_REVERSAL_COUNT - 1) : 0;
       // Where a bulk load or an election left the leader is no earlier decision.
-      boolean wasChosen = current.leader().equals(provenLeader) || reversal;
+      boolean wasChosen =
+          current.leader().equals(provenLeader) || reversal || !current.readLeaseSites().isEmpty();
       previousShape = wasChosen ? Shape.of(current) : null;
       lastMoveSeconds = nowSeconds;
     }

@@ -22,6 +22,9 @@ final class NodeChooser {
   /** The smallest relief worth a copy, in shares or caps of a node. */
   private static final double MIN_RELIEF = 0.12;
 
+  /** The same in a settled large site, whose light groups would otherwise qualify by noise. */
+  private static final double MIN_SETTLED_RELIEF = 2 * MIN_RELIEF;
+
   /** The same for a follower on an overloaded node. */
   private static final double MIN_URGENT_RELIEF = 0.02;
 
@@ -30,6 +33,9 @@ final class NodeChooser {
 
   /** A node follows at most this multiple of its site's mean of a widely spread site's load. */
   private static final double MAX_STANDBY_SHARES = 1.5;
+
+  /** The same once that site has settled. */
+  private static final double MAX_SETTLED_STANDBY_SHARES = 2;
 
   /** A node above {@code maxLoad} gives up a copy that relieves it by {@code minRelief}. */
   private record Limit(ToDoubleFunction<NodeId> loadOf, double maxLoad, double minRelief) {}
@@ -125,7 +131,10 @@ final class NodeChooser {
       return findRelief(
           group,
           busyNode,
-          new Limit(loads::countLeaderShares, loads.getMaxLeaderShares(leader), MIN_RELIEF));
+          new Limit(
+              loads::countLeaderShares,
+              loads.getMaxLeaderShares(leader),
+              loads.isSettled(leader) ? MIN_SETTLED_RELIEF : MIN_RELIEF));
     }
     SiteId leaderSite = topology.getSiteOf(leader);
     // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
@@ -141,7 +150,12 @@ final class NodeChooser {
         ? findRelief(
             group,
             busyNode,
-            new Limit(node -> loads.countStandbyShares(node, leaderSite), MAX_STANDBY_SHARES, 0))
+            new Limit(
+                node -> loads.countStandbyShares(node, leaderSite),
+                loads.isSettled(leader) && !settling
+                    ? MAX_SETTLED_STANDBY_SHARES
+                    : MAX_STANDBY_SHARES,
+                0))
         : relief;
   }
 

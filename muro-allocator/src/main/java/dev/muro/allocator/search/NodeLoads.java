@@ -108,6 +108,7 @@ final class NodeLoads {
     double surgeRequests = cluster.policy().surgeShare() * sumRequests();
     for (GroupWorkload group : groups) {
       GroupState state = group.state();
+      workloads.put(state.id(), group);
       Assignment assignment = cluster.getPlannedAssignment(state);
       SiteId leaderSite = cluster.topology().getSiteOf(assignment.leader());
       GroupLoad load;
@@ -137,7 +138,7 @@ final class NodeLoads {
                             new PlacementCosts(cluster.costModel()).estimateLeaseHolderCores(demand)
                                 * computeSurgeFactor(demand.origin(), surgeRequests))));
       }
-      workloads.put(state.id(), group);
+
       groupLoads.put(state.id(), load);
       changeLoad(state, assignment, 1);
     }
@@ -229,7 +230,11 @@ final class NodeLoads {
                 Stream.concat(Stream.of(site), planned.copies().stream().skip(1)).toList(),
                 List.of());
     return new PlacementCosts(cluster.costModel())
-        .estimateLeaderCores(placement, demands, cluster.topology().getNodesOf(site).size());
+        .estimateLeaderCores(
+            placement,
+            demands,
+            cluster.topology().getNodesOf(site).size(),
+            getWorkload(group).traffic().conflictFraction());
   }
 
   /** Returns the accesses from which the load of {@code group} is computed. */
@@ -324,13 +329,20 @@ final class NodeLoads {
 
   /** Returns the {@link #countLeaderShares(NodeId)} above which {@code node} gives up a group. */
   double getMaxLeaderShares(NodeId node) {
-    SiteId site = cluster.topology().getSiteOf(node);
-    if (!isSpreadWidely(site)) {
-      return LoadBalancer.MAX_NODE_SHARES;
+    if (isSettled(node)) {
+      return MAX_SETTLED_NODE_SHARES;
     }
-    return pressure.isBalancing(site) || isOverloaded(node)
+    return isSpreadWidely(cluster.topology().getSiteOf(node))
         ? MAX_PROFILED_NODE_SHARES
-        : MAX_SETTLED_NODE_SHARES;
+        : LoadBalancer.MAX_NODE_SHARES;
+  }
+
+  /**
+   * Returns whether {@code node} is in a large site that has been balanced, and is not overloaded.
+   */
+  boolean isSettled(NodeId node) {
+    SiteId site = cluster.topology().getSiteOf(node);
+    return isSpreadWidely(site) && !pressure.isBalancing(site) && !isOverloaded(node);
   }
 
   private double computeMeanOtherShares(SiteId site) {

@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.common.AddedField;
+import dev.muro.common.DiskSpace;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,13 @@ public record NodeResources(
   public NodeResources withFileSystem(@Nullable FileSystem value) {
     return new NodeResources(
         coreCount, freeDiskBytes, utilization, movableUtilization, isDegraded, value);
+  }
+
+  /** Returns whether the node would give a leadership away again, also for a full disk. */
+  boolean refusesToLead() {
+    return isDegraded
+        || (fileSystem != null
+            && DiskSpace.classify(freeDiskBytes, fileSystem.totalBytes()) != DiskSpace.AVAILABLE);
   }
 
   /** Returns whether the node has too little idle time for background work. */

@@ -24,14 +24,19 @@ final class PaybackRule {
   /** Of the possible first stages, the one with the most net gain in this time is taken. */
   private static final double STAGE_HORIZON_SECONDS = 600;
 
+  /** What an opportunity would have saved so far, and for how long it has existed. */
+  record Evidence(double forgoneScore, double seconds) {}
+
   private final RoundContext round;
+  private final Evidence evidence;
   private final GroupState state;
   private final Traffic traffic;
   private final PlacementSearch search;
   private final MoveHistory history;
   private final Placement current;
 
-  PaybackRule(RoundContext round, GroupWorkload group) {
+  PaybackRule(RoundContext round, GroupWorkload group, Evidence evidence) {
+    this.evidence = evidence;
     this.round = round;
     this.state = group.state();
     this.traffic = group.traffic();
@@ -113,16 +118,25 @@ final class PaybackRule {
     Cost migration = estimateMigration(option);
     // Replacing an unavailable copy is a repair done early, so only the duration counts.
     double price =
-        isEarlyRepair(option.target())
+        round.cluster.isEarlyRepair(current, option.target())
             ? 0
             : search.computePrice(migration)
                 + search.computeInterferenceScore(current, option.target(), option.movedBytes());
     return Math.max(
-        (price - gainShare * history.getForgoneScore()) / option.gain(),
-        migration.responseSeconds()
-            - Math.max(
-                history.getOpportunitySeconds(),
-                history.competingSites.getExpectedSpikeSeconds(round.times.nowSeconds())));
+        (price + computeRegainPrice(option) - gainShare * evidence.forgoneScore()) / option.gain(),
+        migration.responseSeconds() - evidence.seconds());
+  }
+
+  /**
+   * Copies whose leases a burst of writes has ended stay until they have cost as much as new ones.
+   */
+  private double computeRegainPrice(MoveOption option) {
+    return history.hasRecentRevocation(round.times.nowSeconds())
+            && option.target().copies().size() < current.copies().size()
+        ? search.computePrice(
+            search.estimateMigration(
+                /* current= */ option.target(), /* target= */ current, option.movedBytes()))
+        : 0;
   }
 
   private Cost estimateMigration(MoveOption option) {
@@ -130,12 +144,6 @@ final class PaybackRule {
     Placement reusable =
         new Assignment(state.assignment().leader(), voters, List.of()).toPlacement(round.topology);
     return search.estimateMigration(reusable, option.target(), option.movedBytes());
-  }
-
-  boolean isEarlyRepair(Placement target) {
-    return target.copies().size() == current.copies().size()
-        && round.cluster.hasUnavailableCopy(current)
-        && !round.cluster.hasUnavailableCopy(target);
   }
 
   private boolean hasSuspectAt(SiteId site) {

@@ -5,7 +5,6 @@ import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.cost.Placement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,15 +16,6 @@ import java.util.stream.Stream;
 
 /** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
 final class PlacementPlanner {
-  /**
-   * How long a further site must be the busiest before it gets a copy of a group that sites compete
-   * for.
-   */
-  private static final double NEW_COMPETITOR_SECONDS = 2;
-
-  /** Bounds the copies in the mode {@code FOLLOW_SPIKES}. Further sites use the nearest one. */
-  private static final int MAX_COMPETING_COPY_COUNT = 6;
-
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
 
@@ -45,7 +35,7 @@ final class PlacementPlanner {
   private final MoveHistory history;
   private final GroupOptions options;
   private final Placement current;
-  private final PaybackRule payback;
+
   private final double nowSeconds;
 
   PlacementPlanner(RoundContext round, GroupWorkload group) {
@@ -55,14 +45,14 @@ final class PlacementPlanner {
     this.history = round.histories.getHistory(state);
     this.options = round.createOptions(group);
     this.current = options.getCurrent();
-    this.payback = new PaybackRule(round, group);
+
     this.nowSeconds = round.times.nowSeconds();
   }
 
   /** Makes at most one decision for the group. */
   void planGroup() {
     history.recordUnavailableSites(current, round.cluster::isAvailable, nowSeconds);
-    if (enforceConstraint()) {
+    if (enforceConstraint() || enforceCommitLimit()) {
       return;
     }
     if (!options.hasEvidence()) {
@@ -72,10 +62,7 @@ final class PlacementPlanner {
     }
     recordEvidence();
     GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
-    if (followCompetingSites(recent)
-        || isInLull(recent)
-        || followClients(recent)
-        || canSkipSearch()) {
+    if (followSpikes(recent) || isInLull(recent) || followClients(recent) || canSkipSearch()) {
       return;
     }
     MoveOption best = options.findBestForWhole();
@@ -97,12 +84,7 @@ final class PlacementPlanner {
     } else {
       MoveOption option = keepUsefulCopies(options.considerPartialCopies(best));
       considerOption(
-          options,
-          option,
-          () ->
-              isConfirmed(option.target())
-                  && !defersEarlyRepair(best.target())
-                  && !detectRotation(option.target(), recent));
+          options, option, () -> isConfirmed(option.target()) && !defersEarlyRepair(best.target()));
     }
   }
 
@@ -160,7 +142,9 @@ final class PlacementPlanner {
                   .distinct()
                   .toList()));
     }
-    return isSpike(target) ? options.evaluateTarget(moveLeaderTo(target.leader())) : option;
+    return isSpike(target)
+        ? options.evaluateTarget(SpikePlanner.addLeader(current, target.leader()))
+        : option;
   }
 
   /** Returns whether {@code target} takes the leader from a site whose clients have not left. */
@@ -175,76 +159,41 @@ final class PlacementPlanner {
             current.leader(), traffic.getRequestsPerSecondFrom(current.leader()));
   }
 
-  /**
-   * Returns whether the spike that {@code target} follows has passed to a third site. The sites
-   * then compete.
-   */
-  private boolean detectRotation(Placement target, GroupWorkload recent) {
-    SiteId busiest = recent.traffic().findHomeSite().orElse(target.leader());
-    if (!isSpike(target) || busiest.equals(target.leader()) || busiest.equals(current.leader())) {
+  /** Returns whether the leader follows a spike, or sites compete for the group. */
+  private boolean followSpikes(GroupWorkload recent) {
+    if (!isHealthy() || !current.readLeaseSites().isEmpty()) {
       return false;
     }
+    MoveOption option =
+        new SpikePlanner(round, recent).findDueOption().filter(this::mayStart).orElse(null);
+    if (option != null) {
+      takeOption(round.createOptions(recent), option);
+      if (option.remainingSpans().isEmpty() && !round.isIdle(state)) {
+        recordCompetition(option.target().leader());
+      }
+      return true;
+    }
+    if (!history.competingSites.hasSeveralSites(nowSeconds)) {
+      return false;
+    }
+    // The sites may use different rows, or only read.
+    MoveOption best = options.findBestForWhole();
+    if (!considerSplit(best)
+        && !new LoadBalancer(round).balanceGroup(state, options.evaluateTarget(current))) {
+      MoveOption other = options.considerPartialCopies(best);
+      boolean endsCompetition =
+          !other.target().readLeaseSites().isEmpty() || !other.remainingSpans().isEmpty();
+      considerOption(
+          options,
+          endsCompetition ? other : options.evaluateTarget(current),
+          history::hasOutlastedSpikes);
+    }
+    return true;
+  }
+
+  private void recordCompetition(SiteId newLeader) {
     history.competingSites.recordBusiestSite(current.leader(), nowSeconds);
-    history.competingSites.recordBusiestSite(busiest, nowSeconds);
-    return true;
-  }
-
-  /**
-   * Returns the placement that is led at the spike's {@code site}. A new copy replaces the one
-   * farthest from the home site, so that commits take no further remote step.
-   */
-  private Placement moveLeaderTo(SiteId site) {
-    List<SiteId> copies = new ArrayList<>(current.copies());
-    if (!copies.contains(site)) {
-      if (!addsCopiesForSpikes()) {
-        SiteId home =
-            copies.stream()
-                .filter(_ -> history.competingSites.hasSeveralSites(nowSeconds))
-                .filter(history.competingSites::isHomeSite)
-                .findFirst()
-                .orElse(current.leader());
-        search.listByDistance(home).reversed().stream()
-            .filter(copies::contains)
-            .findFirst()
-            .ifPresent(copies::remove);
-      }
-      copies.add(site);
-    }
-    return new Placement(site, copies, List.of());
-  }
-
-  private boolean addsCopiesForSpikes() {
-    return round.cluster.policy().mode() == AllocatorPolicy.Mode.FOLLOW_SPIKES;
-  }
-
-  /** Returns whether sites compete for the group. Its leader then follows the newest samples. */
-  private boolean followCompetingSites(GroupWorkload recent) {
-    if (!history.competingSites.hasSeveralSites(nowSeconds)
-        || !isHealthy()
-        || !current.readLeaseSites().isEmpty()) {
-      return false;
-    }
-    GroupOptions recentOptions = round.createOptions(recent);
-    SiteId busiest = recentOptions.findBestForWhole().target().leader();
-    if (recent.traffic().findHomeSite().equals(Optional.of(busiest))) {
-      history.competingSites.recordBusiestSite(busiest, nowSeconds);
-      Placement target = moveLeaderTo(busiest);
-      boolean isAllowed =
-          addsCopiesForSpikes()
-              ? target.copies().size() <= MAX_COMPETING_COPY_COUNT
-              : current.copies().contains(busiest) || history.competingSites.mayCopy(nowSeconds);
-      MoveOption option =
-          isAllowed ? recentOptions.evaluateTarget(target) : recentOptions.findBestWithoutCopying();
-      if (!new LoadBalancer(round).balanceGroup(state, option)) {
-        considerOption(
-            recentOptions,
-            option,
-            () ->
-                current.copies().contains(option.target().leader())
-                    || history.getOpportunitySeconds() >= NEW_COMPETITOR_SECONDS);
-      }
-    }
-    return true;
+    history.competingSites.recordBusiestSite(newLeader, nowSeconds);
   }
 
   private boolean isInLull(GroupWorkload recent) {
@@ -285,6 +234,19 @@ final class PlacementPlanner {
     search
         .findCompliant(current, options.getDemand())
         .ifPresent(target -> round.placeGroup(state, target, "a constraint requires it", 0));
+    return true;
+  }
+
+  /** Returns whether leases or further copies exceed a limit on commits. They end at once. */
+  private boolean enforceCommitLimit() {
+    GroupDemand demand = options.getDemand();
+    if (!search.exceedsCommitLimit(current, demand)) {
+      return false;
+    }
+    Placement target = search.findBest(current, demand);
+    if (!target.equals(current)) {
+      round.placeGroup(state, target, "a limit on commits requires it", 0);
+    }
     return true;
   }
 
@@ -338,7 +300,7 @@ final class PlacementPlanner {
    * Every commit waits for the lease holders, and revoking is free. Only the next grant backs off.
    */
   private boolean revokeHarmfulLeases(GroupWorkload recent) {
-    if (recent.traffic().getCommitsPerSecond() < GroupOptions.MAX_LEASED_COMMITS_PER_SECOND
+    if (recent.traffic().isReadMostly()
         || round.cluster.policy().mode() == AllocatorPolicy.Mode.REPLICATE_HOT) {
       return false;
     }
@@ -422,18 +384,21 @@ final class PlacementPlanner {
     if (!isConfirmed.getAsBoolean()) {
       return;
     }
-    // A rewrite waits for all moves, and may make most of a large copy needless.
-    payback
+
+    new PaybackRule(round, options.getGroup(), history.getEvidence())
         .findDueOption(source, option)
-        .filter(
-            chosen ->
-                chosen.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
-                    || !round.isRewriting(state)
-                    || !isHealthy()
-                    || current.copies().containsAll(chosen.target().copies()))
-        .filter(chosen -> !isPostponedBySaturation(chosen.target()))
-        .filter(chosen -> !isPostponedByRestart(chosen.target()))
+        .filter(this::mayStart)
         .ifPresent(chosen -> takeOption(source, chosen));
+  }
+
+  /** A rewrite waits for all moves of its groups, and may make most of a large copy needless. */
+  private boolean mayStart(MoveOption option) {
+    return (option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+            || !round.isRewriting(state)
+            || !isHealthy()
+            || current.copies().containsAll(option.target().copies()))
+        && !isPostponedBySaturation(option.target())
+        && !isPostponedByRestart(option.target());
   }
 
   /** Requests or a load have placed the group, which a few heavy samples must not overrule. */
@@ -455,7 +420,7 @@ final class PlacementPlanner {
   private boolean isPostponedBySaturation(Placement target) {
     return target.leader().equals(current.leader())
         && current.readLeaseSites().containsAll(target.readLeaseSites())
-        && !payback.isEarlyRepair(target)
+        && !round.cluster.isEarlyRepair(current, target)
         && round
             .nodeChooser
             .assignNodes(state, target)
@@ -496,11 +461,7 @@ final class PlacementPlanner {
         describeDemand(source.getDemand(), option.target()),
         option.gain())) {
       if (isSpike(option.target())) {
-        history.competingSites.recordBusiestSite(current.leader(), nowSeconds);
-        history.competingSites.recordBusiestSite(option.target().leader(), nowSeconds);
-      }
-      if (!current.copies().containsAll(option.target().copies())) {
-        history.competingSites.recordCopy();
+        recordCompetition(option.target().leader());
       }
       if (isInterimMove(source, option.target())) {
         history.recordInterimMove();
@@ -520,7 +481,7 @@ final class PlacementPlanner {
         round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
     // A short copy ends before the utilization can rise.
     double copySeconds = state.sizeBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND;
-    return payback.isEarlyRepair(target)
+    return round.cluster.isEarlyRepair(current, target)
         && target.leader().equals(current.leader())
         && history.getOpportunitySeconds()
             < (isLeaderBusy

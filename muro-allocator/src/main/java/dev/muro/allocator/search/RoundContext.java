@@ -170,7 +170,7 @@ final class RoundContext {
     boolean isRefused =
         kind != Decision.Kind.REPAIR
             && !target.leader().equals(group.assignment().leader())
-            && cluster.getResources(target.leader()).isDegraded();
+            && cluster.getResources(target.leader()).refusesToLead();
     if (isRefused || !copyLimits.tryReserve(group, target)) {
       return false;
     }

@@ -18,8 +18,10 @@ import java.util.TreeMap;
  * The demand on some keys if they are in one group, from {@code sampleCount} samples.
  *
  * @param hotRowDemands the locking reads of the most contended row, if one stands out
+ * @param conflictFraction the fraction of the snapshot reads that need a key of one commit
  */
-record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount) {
+record Traffic(
+    List<Demand> demands, List<Demand> hotRowDemands, int sampleCount, double conflictFraction) {
   static final Traffic NONE = new Traffic(List.of(), List.of(), 0);
 
   /** With fewer samples, the busiest origin of some keys is too uncertain to act on. */
@@ -30,12 +32,23 @@ record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount
 
   private static final double DOMINANT_SHARE = 0.75;
 
+  /** Above this rate of commits to the keys of a read, its lease is almost never valid. */
+  private static final double MAX_LEASED_COMMITS_PER_SECOND = 5;
+
+  /** Creates traffic with unknown keys, so that every commit revokes all leases. */
+  Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount) {
+    this(demands, hotRowDemands, sampleCount, 1);
+  }
+
   /** Sums {@code observations}, counting each round of each sample as one request. */
   static Traffic of(List<Observation> observations) {
     int sampleCount =
         (int) observations.stream().mapToInt(Observation::sampleIndex).distinct().count();
     return new Traffic(
-        sumByOrigin(observations), sumByOrigin(findHotRow(observations)), sampleCount);
+        sumByOrigin(observations),
+        sumByOrigin(findHotRow(observations)),
+        sampleCount,
+        LeaseConflicts.estimateFraction(observations));
   }
 
   private static List<Demand> sumByOrigin(List<Observation> observations) {
@@ -76,6 +89,11 @@ record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount
 
   boolean isSignificant() {
     return sampleCount >= MIN_SAMPLE_COUNT;
+  }
+
+  /** Returns whether so few commits meet the reads that read leases would mostly be valid. */
+  boolean isReadMostly() {
+    return getCommitsPerSecond() * conflictFraction < MAX_LEASED_COMMITS_PER_SECOND;
   }
 
   double getRequestsPerSecond() {
@@ -119,7 +137,8 @@ record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount
         ? new Traffic(
             demands.stream().filter(demand -> demand.origin().equals(home)).toList(),
             hotRowDemands,
-            sampleCount)
+            sampleCount,
+            conflictFraction)
         : this;
   }
 

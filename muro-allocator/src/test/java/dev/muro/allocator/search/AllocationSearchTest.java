@@ -2,7 +2,6 @@ package dev.muro.allocator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.NodeId;
@@ -15,6 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AllocationSearchTest extends SyntheticClusterTestBase {
+  private static final long MAX_REGION_BYTES = 200_100_000;
+
   @ParameterizedTest(name = "{0} sites, scattered identifiers {4}")
   @CsvSource({
     "5, 1, 10, 680, false, 20",
@@ -81,29 +82,51 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   }
 
   @Test
-  void alternatingSpikesMoveNothing() {
+  void alternatingSpikesCopyTheRegionOncePerSite() {
     convergeUnderEvenLoad();
-    List<Move> moves =
-        cluster.run(
-            300,
-            second -> {
-              List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
-              sources.add(createTellers(second / 20 % 2 == 0 ? 4 : 5, 3, 9_000));
-              return sources;
-            });
-    assertThat(moves).isEmpty();
+    assertThat(sumCopiedBytes(runAlternatingSpikes())).isBetween(1L, 2 * MAX_REGION_BYTES);
+    assertThat(runAlternatingSpikes()).isNotEmpty().allMatch(move -> move.copiedBytes() == 0);
+  }
+
+  @Test
+  void alternatingSpikesMoveNoHistory() {
+    convergeUnderEvenLoad();
+    cluster.setRegionBytes(20_000_000_000L);
+    assertThat(runAlternatingSpikes()).allMatch(move -> move.copiedBytes() < 250_000_000);
+  }
+
+  @Test
+  void oneShortSpikeMovesNothing() {
+    convergeUnderEvenLoad();
+    List<Source> spike = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+    spike.add(createTellers(4, 3, 9_000));
+    assertThat(
+            cluster.run(60, second -> second < 3 ? spike : createEvenLoad(OPERATIONS_PER_SECOND)))
+        .isEmpty();
+  }
+
+  private static long sumCopiedBytes(List<Move> moves) {
+    return moves.stream().mapToLong(Move::copiedBytes).sum();
+  }
+
+  private List<Move> runAlternatingSpikes() {
+    return cluster.run(
+        160,
+        second -> {
+          List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+          sources.add(createTellers(second / 20 % 2 == 0 ? 4 : 5, 3, 9_000));
+          return sources;
+        });
   }
 
   @ParameterizedTest(name = "{0} s at {1} sites")
   @CsvSource({"60, 3", "70, 4"})
   void rotatingSpikesCopyTheRegionOncePerSiteAndThenMoveOnlyItsLeader(
       int spikeSeconds, int siteCount) {
-    cluster.policy = cluster.policy.withMode(AllocatorPolicy.Mode.FOLLOW_SPIKES);
+
     List<Move> moves = runRotatingSpikes(spikeSeconds, siteCount);
 
-    assertThat(moves)
-        .filteredOn(move -> move.copiedBytes() > 0)
-        .hasSizeLessThanOrEqualTo(siteCount * GROUPS_PER_REGION);
+    assertThat(sumCopiedBytes(moves)).isLessThanOrEqualTo(siteCount * MAX_REGION_BYTES);
     assertThat(getRegionPlacement(3).leader())
         .isEqualTo(new SiteId((4 + 8 % siteCount) % SITE_COUNT));
 
@@ -112,17 +135,12 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
   }
 
-  @ParameterizedTest(name = "{0} s at {1} sites")
-  @CsvSource({"60, 3", "70, 4"})
-  void rotatingSpikesCopyTheRegionOnceAtMost(int spikeSeconds, int siteCount) {
-    assertThat(runRotatingSpikes(spikeSeconds, siteCount))
-        .filteredOn(move -> move.copiedBytes() > 0)
-        .as("moves that copy data")
-        .hasSizeLessThanOrEqualTo(GROUPS_PER_REGION);
-    assertThat(getRegionPlacement(3).copies()).hasSize(3).contains(toSites(3, findNearestSite(3)));
-    assertThat(cluster.run(8, createEvenLoad(OPERATIONS_PER_SECOND)))
+  @Test
+  void copiesForSpikesEndWithThem() {
+    runRotatingSpikes(60, 3);
+    assertThat(cluster.run(1000, createEvenLoad(OPERATIONS_PER_SECOND)))
         .allMatch(move -> move.copiedBytes() == 0);
-    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+    assertRegionalLayout();
   }
 
   @Test
@@ -132,17 +150,17 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
     sources.add(createTellers(2, 3, 9_000));
 
-    assertThat(cluster.run(180, sources)).filteredOn(move -> move.copiedBytes() > 0).hasSize(1);
+    assertThat(sumCopiedBytes(cluster.run(180, sources))).isLessThanOrEqualTo(MAX_REGION_BYTES);
 
     assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(2));
-    assertThat(getRegionPlacement(3).copies()).hasSize(3).contains(new SiteId(3));
+    assertThat(getRegionPlacement(3).copies()).hasSizeLessThanOrEqualTo(6).contains(new SiteId(3));
   }
 
   @Test
   void spikesAtManySitesAtMostDoubleTheCopies() {
     cluster = new SyntheticCluster(12, 1, 50_000_000);
     bank = new SyntheticBank(1, 12, true);
-    cluster.policy = cluster.policy.withMode(AllocatorPolicy.Mode.FOLLOW_SPIKES);
+
     cluster.run(70, createEvenLoad(OPERATIONS_PER_SECOND));
 
     List<Move> moves =

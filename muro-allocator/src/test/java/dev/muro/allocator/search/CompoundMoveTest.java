@@ -37,12 +37,17 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
   }
 
   @Test
-  void spikeAtASiteWithACopyMovesNothing() {
+  void spikeAtASiteWithACopyOnlyTransfersTheLeader() {
     convergeUnderEvenLoad();
     List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
     sources.add(createTellers(findNearestSite(3), 3, 9_000));
-    assertThat(cluster.run(20, sources)).isEmpty();
-    assertThat(cluster.run(30, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
+    assertThat(cluster.run(20, sources))
+        .extracting(move -> move.decision().kind())
+        .containsExactly(Decision.Kind.LEADER);
+    assertThat(cluster.run(30, createEvenLoad(OPERATIONS_PER_SECOND)))
+        .extracting(move -> move.decision().kind())
+        .containsExactly(Decision.Kind.LEADER);
+    assertRegionalLayout();
   }
 
   @Test

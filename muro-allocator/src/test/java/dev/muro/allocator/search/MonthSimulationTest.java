@@ -180,7 +180,7 @@ class MonthSimulationTest {
                       site, rate - commits, 0, commits, 300 * (rate - commits), 300 * commits));
             });
     return Objective.TRANSACTIONAL.computeScore(
-        costs.estimateWorkload(placement, demands, SIZE_BYTES));
+        costs.estimateWorkload(placement, demands, SIZE_BYTES, 1));
   }
 
   private double computePrice(Placement from, Placement to) {

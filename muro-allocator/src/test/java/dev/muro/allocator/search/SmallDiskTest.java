@@ -65,6 +65,19 @@ class SmallDiskTest extends SyntheticClusterTestBase {
     assertRegionsAreWholeAtTheirSites();
   }
 
+  @Test
+  void fileSystemThatRefusesWritesIsRelievedAfterAMinute() {
+    loadThroughTheSites(28_000_000_000L);
+    NodeId node = cluster.topology.getNodesOf(new SiteId(HOT_SITE)).getFirst();
+
+    disks.setOtherBytes(node, 23_000_000_000L);
+
+    assertThat(cluster.run(50, List.of())).isEmpty();
+    assertThat(cluster.run(40, List.of()))
+        .isNotEmpty()
+        .allMatch(move -> move.decision().reason().startsWith("free the disk of r02"));
+  }
+
   private List<Move> runPayday() {
     return cluster.run(60, removeIndexReads(createPaydayLoad(34_000, HOT_SITE)));
   }

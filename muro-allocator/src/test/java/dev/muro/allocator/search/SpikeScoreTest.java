@@ -2,19 +2,16 @@ package dev.muro.allocator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.allocator.policy.AllocatorPolicy.Mode;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
-import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,60 +25,24 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   private static final long REGION_BYTES = 14_000_000_000L;
   private static final long HOT_BYTES = 146_000_000;
 
-  private record ScoreRatios(double actual, double neverMoving) {}
-
   @ParameterizedTest
-  @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 1"})
+  @CsvSource({
+    "2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 0", "5, 6, 1"
+  })
   void spikesScoreNearTheBestSchedule(int guestCount, double spikeFactor, int pauseFactor) {
-    assertThat(
-            computeScoreRatios(Mode.FOLLOW_SPIKES, guestCount, spikeFactor, pauseFactor).actual())
-        .isLessThanOrEqualTo(MAX_SCORE_RATIO);
-  }
+    double scoreRatio = computeScoreRatio(guestCount, spikeFactor, pauseFactor);
 
-  @ParameterizedTest
-  @CsvSource({"2, 0", "3, 0", "5, 0", "2, 1"})
-  void threeCopiesScoreNearTheBestScheduleAtTwiceTheHomeRate(int guestCount, int pauseFactor) {
-    assertThreeCopiesScoreNearTheBestSchedule(guestCount, 2, pauseFactor);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "three-copies-miss-large-spikes",
-      message = "score ratio.*actual:\\s+1\\.50")
-  void threeCopiesScoreNearTheBestScheduleWithPausesAtFiveSites() {
-    assertThreeCopiesScoreNearTheBestSchedule(5, 2, 1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 0", "5, 0", "5, 1"})
-  @ExpectedFailure(
-      bug = "three-copies-miss-large-spikes",
-      message = "score ratio.*actual:\\s+2\\.[0-7]")
-  void threeCopiesScoreNearTheBestScheduleAtSixTimesTheHomeRate(int guestCount, int pauseFactor) {
-    assertThreeCopiesScoreNearTheBestSchedule(guestCount, 6, pauseFactor);
-  }
-
-  private void assertThreeCopiesScoreNearTheBestSchedule(
-      int guestCount, double spikeFactor, int pauseFactor) {
-    ScoreRatios ratios = computeScoreRatios(Mode.JOINT, guestCount, spikeFactor, pauseFactor);
-    assertThat(getRegionPlacement(REGION).copies()).hasSize(3).contains(new SiteId(REGION));
-    assertThat(ratios.actual()).isLessThan(ratios.neverMoving());
-    assertThat(ratios.actual()).as("score ratio").isLessThanOrEqualTo(MAX_SCORE_RATIO);
-  }
-
-  @Test
-  void firstMoveBetweenTwoSpikesKeepsTheHomeCopy() {
-    double scoreRatio = computeScoreRatios(Mode.FOLLOW_SPIKES, 5, 6, 0).actual();
-    assertThat(getRegionPlacement(REGION).copies()).contains(new SiteId(REGION));
     assertThat(scoreRatio).as("score ratio").isLessThanOrEqualTo(MAX_SCORE_RATIO);
+    assertThat(getRegionPlacement(REGION).copies())
+        .hasSizeLessThanOrEqualTo(Math.min(6, 3 + guestCount))
+        .contains(new SiteId(REGION));
   }
 
   /** Also checks that no history moves. */
-  private ScoreRatios computeScoreRatios(
-      Mode mode, int guestCount, double spikeFactor, int pauseFactor) {
+  private double computeScoreRatio(int guestCount, double spikeFactor, int pauseFactor) {
     cluster =
         new SyntheticCluster(SITE_COUNT, 1, REGION_BYTES, 1 - (double) HOT_BYTES / REGION_BYTES);
-    cluster.policy = cluster.policy.withMode(mode);
+
     cluster.run(200, createEvenLoad(OPERATIONS_PER_SECOND));
     PlacementSearch search =
         new PlacementSearch(cluster.describeCluster(), PlacementConstraint.NONE, Margins.DEFAULT);
@@ -119,8 +80,7 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
       best.addPhase(placement -> phaseSeconds * search.computeScore(placement, demand));
     }
     System.out.printf(
-        "%s, %d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
-        mode,
+        "%d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
         guestCount,
         spikeFactor,
         pauseFactor,
@@ -130,7 +90,11 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000);
 
     assertThat(moves).allMatch(move -> move.copiedBytes() <= SITE_COUNT * HOT_BYTES);
-    return new ScoreRatios(score / best.getScore(), frozenScore / best.getScore());
+    assertThat(moves.stream().mapToLong(Move::copiedBytes).sum())
+        .as("bytes copied, with one copy for each site")
+        .isLessThanOrEqualTo(guestCount * (HOT_BYTES + 1_000_000));
+    assertThat(score).isLessThan(frozenScore);
+    return score / best.getScore();
   }
 
   private static Demand toDemand(Source source) {

@@ -76,6 +76,7 @@ final class SyntheticCluster {
   final Map<NodeId, NodeResources> resources = new HashMap<>();
   AllocatorPolicy policy = AllocatorPolicy.DEFAULT;
   final Map<Integer, PlacementConstraint> constraints = new HashMap<>();
+  final Map<Integer, Double> maxCommitSeconds = new HashMap<>();
   List<Family> families = SyntheticBank.FAMILIES;
   CopyGains copyGains = CopyGains.NONE;
   List<Span> rewrittenSpans = List.of();
@@ -397,10 +398,12 @@ final class SyntheticCluster {
   }
 
   ClusterState describeCluster() {
+    Families index = new Families(families, constraints, rewrittenSpans, secondaryColumnGroupIds);
+    maxCommitSeconds.forEach((id, seconds) -> index.limitCommits(List.of(id), seconds));
     return new ClusterState(
         topology,
         CostModel.of(network),
-        new Families(families, constraints, rewrittenSpans, secondaryColumnGroupIds),
+        index,
         getGroups(),
         pendingMoves,
         Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),

@@ -200,7 +200,8 @@ final class TinyProblem {
   }
 
   private Cost estimateCost(Placement placement, Traffic traffic, long sizeBytes) {
-    return costs.estimateWorkload(placement, traffic.demands(), (double) sizeBytes);
+    return costs.estimateWorkload(
+        placement, traffic.demands(), (double) sizeBytes, traffic.conflictFraction());
   }
 
   private static List<KeyAccess> drawAccesses(

@@ -9,6 +9,7 @@ import static dev.muro.types.SqlType.TIMESTAMPTZ;
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** The procedures that change the {@link AllocatorPolicy} and the placement constraints. */
@@ -31,8 +33,14 @@ final class PolicyProcedures {
   private final ClusterTopology topology;
   private final AllocatorControl control;
   private final PlacementStore placements;
+  private final Supplier<Catalog> catalog;
 
-  PolicyProcedures(ClusterTopology topology, AllocatorControl control, PlacementStore placements) {
+  PolicyProcedures(
+      ClusterTopology topology,
+      AllocatorControl control,
+      PlacementStore placements,
+      Supplier<Catalog> catalog) {
+    this.catalog = catalog;
     this.topology = topology;
     this.control = control;
     this.placements = placements;
@@ -55,6 +63,9 @@ final class PolicyProcedures {
                 arguments ->
                     placements.dropConstraint(arguments.getValue("table_name", String.class)))
             .addParameter("table_name", TEXT),
+        defineChange("set_commit_limit", this::setCommitLimit)
+            .addParameter("table_name", TEXT)
+            .addParameter("max_ms", FLOAT8),
         defineChange("announce_peak", this::announcePeak)
             .addParameter("site", TEXT)
             .addParameter("operations_per_second", FLOAT8)
@@ -95,9 +106,7 @@ final class PolicyProcedures {
         .orElseThrow(
             () ->
                 createInvalidArgument(
-                    "mode \""
-                        + value
-                        + "\" is not joint, follow-spikes, sequential or replicate-hot"));
+                    "mode \"" + value + "\" is not joint, sequential or replicate-hot"));
   }
 
   private static double parseNumber(String value) {
@@ -120,6 +129,20 @@ final class PolicyProcedures {
               .formatted(minCopyCount, siteCount));
     }
     placements.setConstraint(new TablePlacement(tableName, (int) minCopyCount, sites));
+  }
+
+  private UnaryOperator<AllocatorPolicy> setCommitLimit(Arguments arguments) {
+    topology.requireActive(ClusterFeature.COMMIT_LIMITS);
+    String tableName = arguments.getValue("table_name", String.class);
+    Double maxMillis = arguments.findValue("max_ms", Double.class).orElse(null);
+    if (maxMillis == null) {
+      return policy -> policy.withCommitLimit(tableName, null);
+    }
+    if (!(maxMillis > 0 && Double.isFinite(maxMillis))) {
+      throw createInvalidArgument("max_ms=" + maxMillis + " must be positive and finite");
+    }
+    String name = catalog.get().getTable(tableName).name();
+    return policy -> policy.withCommitLimit(name, maxMillis / 1e3);
   }
 
   private UnaryOperator<AllocatorPolicy> announcePeak(Arguments arguments) {

@@ -50,7 +50,7 @@ public final class SystemProcedures implements ProcedureExecutor {
             JobProcedures.defineProcedures(jobs, batches),
             slices.defineProcedures(),
             BackupProcedures.defineProcedures(backups),
-            new PolicyProcedures(topology, control, placements).defineProcedures(),
+            new PolicyProcedures(topology, control, placements, catalog).defineProcedures(),
             new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),
             new MoveProcedures(

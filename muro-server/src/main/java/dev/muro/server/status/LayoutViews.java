@@ -22,6 +22,7 @@ import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -92,6 +93,10 @@ final class LayoutViews {
                     row.allowedSites().stream()
                         .map(topology::getSiteName)
                         .collect(Collectors.joining(","))),
+        new ViewDefinition<>(
+                "commit_limits", () -> List.copyOf(policy.get().maxCommitSeconds().entrySet()))
+            .addColumn("table_name", TEXT, Map.Entry::getKey)
+            .addColumn("max_ms", FLOAT8, entry -> 1e3 * entry.getValue()),
         new ViewDefinition<>("peaks", () -> policy.get().peaks())
             .addColumn("site", TEXT, peak -> topology.getSiteName(peak.site()))
             .addColumn("operations_per_second", FLOAT8, AllocatorPolicy.Peak::operationsPerSecond)

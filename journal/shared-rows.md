@@ -1,0 +1,46 @@
+# Rows that several sites use: leases by key, and spikes by price
+
+## The problem
+
+On seven sites, the allocator missed a forced layout by 2.8 times for payee checks, 3.8 for a card switch and 4.2 for rotating spikes.
+
+| Workload | Cause |
+|---|---|
+| All sites read payees, whose home site changes two a second. | The model let each commit revoke the whole lease. The engine excludes single keys. |
+| One site updates a child table of every region. | No candidate placed a child table apart from its parent. |
+| Spikes of 25 s rotate among three sites. | A timer of 40 s rejected them, whatever they cost. |
+
+## Leases by key
+
+`LeaseConflicts` counts the pairs of a sampled read and a sampled write that meet, plus one. That fraction scales the commits in the lease formula. Above about 65 written keys a second
+the engine's list of 64 excluded keys overflows, so the fraction is 1.
+
+- With that formula, a table of 2,000 tenants, each with its own site, was leased everywhere instead of being cut by tenant: 400 of them had a local leader, not over 1,900.
+  Leases leave the commits remote, so the cut by origin is still tried first, by the old formula.
+- Two sites that share a region's reads evenly now get leases. Before, nothing moved.
+- Leases make a commit wait for the farthest holder. The objective is the mean, so it accepts that. `muro.set_commit_limit` lets a table refuse. It has no default, since any
+  limit below 145 ms would forbid the payees' layout.
+- A copy whose lease was revoked stays until it has cost as much as a new one. That keeps 200 MB through a minute of 150 commits a second. It does not keep a table of 2 MB:
+  six copies make each commit wait for a distant majority, which costs more than the copy within seconds (computed).
+
+## Spikes
+
+`SpikePlanner` sums each site's forgone gain across its spikes, and buys a copy by ski rental. The first spike also pays for what the home site would lose if no other followed:
+three seconds without its leader, and 15 minutes of a larger majority. The bound of six copies remains.
+
+| `SpikeScoreTest`, by the best schedule with hindsight | Twice the home rate | Six times |
+|---|---|---|
+| Never moving | 1.7 | 3.5 to 3.9 |
+| Three copies and the timer | 1.45 to 1.50 | 2.39 to 2.74 |
+| By price | 1.13 to 1.23 | 1.32 to 1.44 |
+
+The former mode `follow-spikes` scored 1.14 to 1.49 here, but it kept the timer, and so ignored spikes of 25 s. It is now part of `joint`.
+This reverses [an earlier decision](bugs/rotating-spikes-add-copies.md) for three copies: a site's copy is now bounded by its price, and is made once.
+
+| What failed | Fix |
+|---|---|
+| The history that a first stage left behind forgot the spikes, and dropped its home copy. | Parts inherit the competing sites. |
+| With six copies, a seventh site with lasting demand never got the leader. | After 150 s it replaces the copy of the oldest spike. |
+| Without samples of a root table, its children looked like another site's, and were split from it. | The root then counts as used by the group's busiest site. |
+
+A site counts as the busiest only by its rate less two standard errors. At a peak, one of its samples stands for hundreds of requests.

@@ -1,0 +1,114 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.SiteId;
+import dev.muro.cost.Placement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Lets a group's leader follow spikes: traffic that another site adds to that of the leader's. A
+ * site gets a copy once its spikes together have cost as much as that, and keeps it. Later spikes
+ * then only transfer the leader. See journal/shared-rows.md.
+ */
+final class SpikePlanner {
+  /** Bounds the copies. Further sites use the nearest one. */
+  private static final int MAX_COPY_COUNT = 6;
+
+  /**
+   * Beyond that bound, a site replaces another's copy once it has been the busiest for this long.
+   */
+  private static final double LASTING_SECONDS = 150;
+
+  /** A site with less than this multiple of the leader site's requests gains under 20%. */
+  private static final double MIN_RATE_RATIO = 1.5;
+
+  /** How long the leader stays after a spike has ended: until the newest samples show that. */
+  private static final double RETURN_SECONDS = 3;
+
+  private final RoundContext round;
+  private final GroupWorkload recent;
+  private final MoveHistory history;
+  private final Placement current;
+
+  /** Decides by the {@code recent} samples of a healthy group without read leases. */
+  SpikePlanner(RoundContext round, GroupWorkload recent) {
+    this.round = round;
+    this.recent = recent;
+    this.history = round.histories.getHistory(recent.state());
+    this.current = recent.state().assignment().toPlacement(round.topology);
+  }
+
+  /** Returns the move that the busiest site's spikes have paid for, if there is one. */
+  Optional<MoveOption> findDueOption() {
+    double nowSeconds = round.times.nowSeconds();
+    boolean competes = history.competingSites.hasSeveralSites(nowSeconds);
+    SiteId busiest = recent.traffic().findHomeSite().orElse(null);
+    if (competes && current.leader().equals(busiest)) {
+      history.competingSites.recordBusiestSite(current.leader(), nowSeconds);
+    }
+    double leaderRate = recent.traffic().getRequestsPerSecondFrom(current.leader());
+    if (busiest == null
+        || recent.estimateMinRequestsPerSecondFrom(busiest) <= MIN_RATE_RATIO * leaderRate
+        || !(competes || history.hasRemainingClients(current.leader(), leaderRate))) {
+      return Optional.empty();
+    }
+    GroupOptions options = round.createOptions(recent);
+    boolean exceedsMaxCopies =
+        !current.copies().contains(busiest) && current.copies().size() >= MAX_COPY_COUNT;
+    MoveOption option =
+        options.evaluateTarget(
+            exceedsMaxCopies ? replaceCopy(busiest) : addLeader(current, busiest));
+    if (option.gain() > 0) {
+      PaybackRule.Evidence evidence =
+          history.competingSites.recordForgoneGain(busiest, option.gain(), round.times);
+      double netScore = evidence.forgoneScore() - (competes ? 0 : computeHomeLoss(option.target()));
+      Optional<MoveOption> due =
+          netScore <= 0 || (exceedsMaxCopies && evidence.seconds() < LASTING_SECONDS)
+              ? Optional.empty()
+              : new PaybackRule(
+                      round, recent, new PaybackRule.Evidence(netScore, evidence.seconds()))
+                  .findDueOption(options, option);
+      if (due.isPresent()) {
+        return due;
+      }
+    }
+    return competes
+        ? Optional.of(options.findBestWithoutCopying()).filter(free -> free.gain() > 0)
+        : Optional.empty();
+  }
+
+  /** Returns the placement in which {@code site} has the copy of the oldest spike, and leads. */
+  private Placement replaceCopy(SiteId site) {
+    List<SiteId> copies = new ArrayList<>(current.copies());
+    history.competingSites.findOldestGuest(copies).ifPresent(copies::remove);
+    return copies.size() < current.copies().size()
+        ? new Placement(site, Stream.concat(copies.stream(), Stream.of(site)).toList(), List.of())
+        : current;
+  }
+
+  /** Returns {@code placement} with its leader, and so a copy, at {@code site}. */
+  static Placement addLeader(Placement placement, SiteId site) {
+    return new Placement(
+        site, PlacementSearch.addLeases(placement, List.of(site)).copies(), List.of());
+  }
+
+  /**
+   * Returns what the leader site's clients lose if this is the only spike: their leader until it
+   * returns, and their commits' wait for a larger majority while the copy stays.
+   */
+  private double computeHomeLoss(Placement target) {
+    PlacementSearch search = round.getSearch(recent.state());
+    GroupDemand demand =
+        GroupDemand.ofTraffic(
+            Traffic.of(
+                recent.observations().stream()
+                    .filter(observation -> observation.origin().equals(current.leader()))
+                    .toList()));
+    double score = search.computeScore(current, demand);
+    return RETURN_SECONDS * (search.computeScore(target, demand) - score)
+        + CompetingSites.RETENTION_SECONDS
+            * Math.max(0, search.computeScore(addLeader(target, current.leader()), demand) - score);
+  }
+}
