@@ -87,6 +87,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private final int kindOffset;
 
   private final TailCaches tails;
+ 
   private final ScanUpdater scanUpdater = new ScanUpdater();
 
   /**
@@ -101,7 +102,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** By the low byte of the key space, whether a written key is cached before it is read. */
   private final boolean[] cachesWrites = new boolean[LENGTH_MASK_COUNT];
 
-  /** By the low byte of the key space, whether the result of a point read was ever cached. */
+  /** By the low byte of the key space, whether the result of a point read may be cached. */
   private final boolean[] hasPointResults = new boolean[LENGTH_MASK_COUNT];
 
   /**
@@ -197,6 +198,11 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private @Nullable Bytes readResult(Bytes key, StoreReader source) {
+    if (!hasPointResults[getKeySpaceIndex(key)]) {
+      // Before the store is read, so that a write which this read misses changes its version.
+      hasPointResults[getKeySpaceIndex(key)] = true;
+      VarHandle.fullFence();
+    }
     CacheKey point = createKey(POINT_KIND, key, key.length());
     long version = table.getVersion(point);
     byte[] cached = findEntry(point, version);
@@ -470,7 +476,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
         || !isCacheable(key)) {
       return;
     }
-    if (mayAdd || hasPointResults[getKeySpaceIndex(key)]) {
+    if (hasPointResults[getKeySpaceIndex(key)]) {
       CacheKey point = createKey(POINT_KIND, key, key.length());
       table.touch(point);
       if ((mayAdd && cachesWrites[getKeySpaceIndex(key)]) || table.contains(point)) {
