@@ -1,5 +1,7 @@
 package dev.muro.txn.server.read;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * the node loop. See journal/resident-spans.md.
  */
 public final class CacheLoads {
+ private static final Logger LOG = LoggerFactory.getLogger(CacheLoads.class);
   /** Each chunk waits for a turn of the node loop, so smaller ones stall on a saturated node. */
   private static final int MAX_CHUNK_BYTES = 512 << 10;
 
@@ -439,6 +442,16 @@ public final class CacheLoads {
 
   private void loadChunk(ResidencyCandidate candidate) {
     Span remainder = candidate.span.getRemainder();
+    if (candidate.span.getSizeBytes() == 0) {
+      LOG.debug(
+          "Loading {} into {} with tail {}: {} reads, {} for a failover, {} writes",
+          remainder,
+          candidate.target.equals(localTarget) ? "the store's cache" : "a mirror",
+          candidate.spans.getTailShape(),
+          Math.round(candidate.sampleWeight * readsPerSample),
+          Math.round(candidate.standbyWeight * readsPerSample),
+          Math.round(candidate.decayedWriteCount));
+    }
     loadingTargets.add(candidate.target);
     candidate.spans.beginChunk(candidate.span);
     candidate.target.readChunk(

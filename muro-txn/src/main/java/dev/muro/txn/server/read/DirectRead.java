@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.storage.cache.TailShape;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
@@ -110,22 +111,21 @@ public final class DirectRead {
 
   /** The permit of the scan must cover all keys of the tail, since one cache holds it. */
   private boolean admitsTail(ReadRequest.Scan scan, DirectReads.PermittedSpan scanned) {
-    DirectReadPermit.Terms terms = scan.tail() == null ? null : scanned.findTerms();
-    if (terms == null) {
+    TailShape shape = scan.tail();
+    DirectReadPermit.Terms terms = shape == null ? null : scanned.findTerms();
+    if (shape == null || terms == null) {
       return false;
     }
-    for (Span span : scan.listSpans()) {
-      if (span.equals(scan.span())) {
-        continue;
-      }
-      KeyRange range = KeyRange.ofSpan(span);
-      if (!KeyOwnership.ownsAll(terms.descriptor(), List.of(range))
-          || terms.fences().findRejection(List.of(range), schemaVersion) != null
-          || scanned.permit().getPendingKeys().blocksRead(range, timestamp)) {
+    List<Span> spans = scan.listSpans();
+    List<KeyRange> ranges = new ArrayList<>(spans.size());
+    for (Span span : spans) {
+      ranges.add(KeyRange.ofSpan(span));
+      if (scanned.permit().getPendingKeys().blocksRead(ranges.getLast(), timestamp)) {
         return false;
       }
     }
-    return true;
+    return scanned.permit().coversTail(terms, shape, spans)
+        && terms.fences().findRejection(ranges, schemaVersion) == null;
   }
 
   /** Reads {@code blockingStore}, or if that is null, what each permit allows without blocking. */

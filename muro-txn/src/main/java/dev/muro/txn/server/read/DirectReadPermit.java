@@ -1,5 +1,8 @@
 package dev.muro.txn.server.read;
 
+import java.util.List;
+import dev.muro.common.Span;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
 import dev.muro.txn.server.GroupContext;
@@ -46,6 +49,9 @@ public final class DirectReadPermit {
   private long epoch;
   private volatile @Nullable Terms terms;
 
+ /** Those of the last tail that was admitted. Any thread may replace it. */
+ private @Nullable OwnedParents lastOwnedParents;
+
   /** Creates a permit to read this node's store. */
   public DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
     this(group.directReads(), pendingKeys, null);
@@ -71,6 +77,16 @@ public final class DirectReadPermit {
   /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
   StoreReader getStore() {
     return mirroredRows == null ? permits.getLocalReader() : mirroredRows;
+  }
+
+  /** Returns whether {@code present} covers {@code parentSpans}, the keys of a tail. Thread-safe. */
+  boolean coversTail(Terms present, TailShape shape, List<Span> parentSpans) {
+    OwnedParents owned = lastOwnedParents;
+    if (owned == null || !owned.coversTail(present, shape, parentSpans.getFirst())) {
+      owned = OwnedParents.find(present, shape, parentSpans);
+      lastOwnedParents = owned;
+    }
+    return owned != null;
   }
 
   /** Returns null if the keys are in this node's store. */
