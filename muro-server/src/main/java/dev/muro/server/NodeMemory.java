@@ -43,6 +43,7 @@ record NodeMemory(long heapBytes) {
 
   /** Resizes {@code cache} by the difference between the total and the resident set. Blocking. */
   void balanceCache(RowCache cache) {
+    cache.resizeResults();
     try {
       long freeBytes =
           Math.max(scaleHeap(TOTAL_RATIO), heapBytes + MIN_OFF_HEAP_BYTES)

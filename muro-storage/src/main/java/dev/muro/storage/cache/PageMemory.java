@@ -75,6 +75,11 @@ final class PageMemory implements AutoCloseable {
     return (long) targetSlabCount * slabBytes / 10 * 9;
   }
 
+  /** Returns whether the pages nearly fill a memory that is below its initial size. */
+  boolean isShort() {
+    return targetSlabCount < liveBytesBySlab.length && liveBytes > getLimitBytes() / 10 * 9;
+  }
+
   /**
    * Aims at the usable size plus {@code deltaBytes}, between a third and all of the initial size.
    */

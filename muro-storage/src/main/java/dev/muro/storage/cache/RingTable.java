@@ -33,6 +33,8 @@ final class RingTable implements AutoCloseable {
   private static final int VALUE_CAPACITY_OFFSET = VALUE_LENGTH_OFFSET + Short.BYTES;
   private static final int HEADER_BYTES = VALUE_CAPACITY_OFFSET + Short.BYTES;
 
+  private static final long MIN_CAPACITY_BYTES = 16L * MAX_ENTRY_BYTES;
+  private static final int PAGE_BYTES = 4096;
   private static final int MAX_CLEARED_RANGE_COUNT = 512;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -43,7 +45,10 @@ final class RingTable implements AutoCloseable {
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
 
   private final Arena arena = Arena.ofShared();
-  private final long capacityBytes;
+  private final long maxCapacityBytes;
+
+  /** A read that overlaps a change of it finds its entry below the tail. */
+  private volatile long capacityBytes;
 
   /** Has room for one more entry after its capacity, so that no entry wraps around. */
   private final MemorySegment ring;
@@ -60,7 +65,8 @@ final class RingTable implements AutoCloseable {
   private volatile ClearedRanges clearedRanges = ClearedRanges.NONE;
 
   RingTable(long maxBytes) {
-    capacityBytes = Math.max(16L * MAX_ENTRY_BYTES, maxBytes);
+    maxCapacityBytes = Math.max(MIN_CAPACITY_BYTES, maxBytes);
+    capacityBytes = maxCapacityBytes;
     ring = CacheMemory.allocateMemory(arena, capacityBytes + HEADER_BYTES + MAX_ENTRY_BYTES);
     buckets =
         CacheMemory.allocateMemory(
@@ -166,6 +172,28 @@ final class RingTable implements AutoCloseable {
     tail = head;
     clearedRanges = ClearedRanges.NONE;
     bulkChangeCount = bulkChangeCount + 1;
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns the size of all entries so far, including those that are gone. */
+  long getAppendedBytes() {
+    return head;
+  }
+
+  /**
+   * Removes all entries, and uses only the initial capacity divided by {@code divisor} from now on.
+   * Returns the whole pages that it then leaves unused.
+   */
+  MemorySegment resize(int divisor) {
+    clear();
+    capacityBytes = Math.max(MIN_CAPACITY_BYTES, maxCapacityBytes / divisor);
+    long usedBytes =
+        Math.ceilDiv(capacityBytes + HEADER_BYTES + MAX_ENTRY_BYTES, PAGE_BYTES) * PAGE_BYTES;
+    long endOffset = ring.byteSize() / PAGE_BYTES * PAGE_BYTES;
+    return ring.asSlice(Math.min(usedBytes, endOffset), Math.max(0, endOffset - usedBytes));
   }
 
   /** Removes the entries whose keys are in {@code range} or a prefix of a key in it. */

@@ -1,6 +1,7 @@
 package dev.muro.storage.cache;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.MemoryPages;
 import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
@@ -9,6 +10,7 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +89,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private final int kindOffset;
 
   private final TailCaches tails;
- 
+  private final RingSizer ringSizer = new RingSizer();
+
   private final ScanUpdater scanUpdater = new ScanUpdater();
 
   /**
@@ -314,6 +317,28 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** Stops updating the shapes that have no span and were not read since the previous call. */
   public void removeUnusedTails() {
     changeTable(tails::removeUnusedCaches);
+  }
+
+  /**
+   * Returns memory of idle results to the system while the spans lack some, or takes it back. One
+   * thread calls it every few seconds. Blocking.
+   */
+  public void resizeResults() {
+    if (ringSizer.recordUsage(
+        table.getAppendedBytes(), table.getCapacityBytes(), pageMemory.isShort())) {
+      resizeResults(ringSizer.getDivisor());
+    }
+  }
+
+  void resizeResults(int divisor) {
+    MemorySegment unused;
+    lock.lock();
+    try {
+      unused = table.resize(divisor);
+    } finally {
+      lock.unlock();
+    }
+    MemoryPages.releaseRange(unused);
   }
 
   /** Frees the spans of rows and of tails. */

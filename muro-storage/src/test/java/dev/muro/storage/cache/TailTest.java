@@ -6,6 +6,8 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
+import dev.muro.storage.RangeExport;
+import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,9 @@ final class TailTest {
           spansByOwner.put(spans, span);
         }
         changeSpan(spans, span, remote, random);
+      }
+      if (step % 1000 == 999) {
+        local.resizeResults(1 << random.nextInt(3));
       }
       writeRandomRow(random);
       sendVersions(remote);
@@ -199,6 +205,58 @@ final class TailTest {
       assertThat(listRows(store.readTail(shape, createKey(HIGH_INDEX, 1L)), shape, 1)).isEmpty();
       checkTail(store.readTail(shape, createKey(HIGH_INDEX, 2L)), shape, 2);
     }
+  }
+
+  /** An import brings back earlier rows, whose keys can exceed the highest one of a later tail. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void importsAndClearedRangesLeaveNoStaleTailOrAbsence(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    for (int round = 0; round < 3; round++) {
+      LongStream.range(0, 300).forEach(_ -> writeRandomRow(random));
+      long first = random.nextLong(9, 15);
+      long end = first + 1 + random.nextLong(10);
+      List<Span> ranges =
+          Stream.of(LOW_SLICE, HIGH_SLICE, HIGH_INDEX)
+              .map(id -> new Span(createKey(id, first), createKey(id, end)))
+              .flatMap(span -> Mvcc.getStoreRanges(span).stream())
+              .sorted(Comparator.comparing(Span::start))
+              .toList();
+      Map<List<Long>, Row> exportedRows = Map.copyOf(rowsByKey);
+      try (RangeExport export = store.openExport(ranges);
+          RangeImport staged = store.openImport(round)) {
+        for (Bytes chunk; (chunk = export.readChunk(1 << 16)) != null; ) {
+          staged.appendChunk(chunk);
+        }
+        staged.finishStaging();
+        reloadAndCheckAllParents();
+        WriteBatch batch = store.createBatch();
+        ranges.forEach(batch::deleteRange);
+        store.write(batch);
+        rowsByKey.values().removeIf(row -> row.parent() >= first && row.parent() < end);
+        changeTimestampsByParent.clear();
+        reloadAndCheckAllParents();
+        staged.commit(ranges);
+      }
+      rowsByKey.putAll(exportedRows);
+      reloadAndCheckAllParents();
+    }
+  }
+
+  /** Checks what the caches have, and then makes the tails of {@link #HIGHEST} resident again. */
+  private void reloadAndCheckAllParents() {
+    try (StoreView view = store.openView()) {
+      for (long parent = 0; parent < PARENT_COUNT; parent++) {
+        for (long id = 0; id < 2 * PARENT_COUNT; id++) {
+          Bytes key = createKey(id % 2 == 0 ? LOW_SLICE : HIGH_SLICE, parent, id / 2);
+          assertThat(Mvcc.get(store, key, timestamp)).isEqualTo(Mvcc.get(view, key, timestamp));
+        }
+        checkTail(store.readTail(HIGHEST, createKey(HIGH_INDEX, parent)), HIGHEST, parent);
+        checkTail(store.readTail(LOWEST, createKey(HIGH_INDEX, parent)), LOWEST, parent);
+      }
+    }
+    store.getRowCache().removeAllSpans();
+    loadTails(HIGHEST);
   }
 
   /** Deletions keep shortening the tails, so the reader keeps building and caching them. */

@@ -1,7 +1,5 @@
 package dev.muro.txn.server.read;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -32,6 +30,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the spans with the most reads per byte resident, in the store's cache and in mirrors, one
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * the node loop. See journal/resident-spans.md.
  */
 public final class CacheLoads {
- private static final Logger LOG = LoggerFactory.getLogger(CacheLoads.class);
+  private static final Logger LOG = LoggerFactory.getLogger(CacheLoads.class);
+
   /** Each chunk waits for a turn of the node loop, so smaller ones stall on a saturated node. */
   private static final int MAX_CHUNK_BYTES = 512 << 10;
 

@@ -1,14 +1,14 @@
 package dev.muro.txn.server.read;
 
-import java.util.List;
 import dev.muro.common.Span;
-import dev.muro.storage.cache.TailShape;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.commit.PendingKeys;
 import dev.muro.txn.server.mirror.Mirror;
 import dev.muro.txn.state.SchemaFences;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +49,8 @@ public final class DirectReadPermit {
   private long epoch;
   private volatile @Nullable Terms terms;
 
- /** Those of the last tail that was admitted. Any thread may replace it. */
- private @Nullable OwnedParents lastOwnedParents;
+  /** Those of the last tail that was admitted. Any thread may replace it. */
+  private @Nullable OwnedParents lastOwnedParents;
 
   /** Creates a permit to read this node's store. */
   public DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
@@ -79,7 +79,9 @@ public final class DirectReadPermit {
     return mirroredRows == null ? permits.getLocalReader() : mirroredRows;
   }
 
-  /** Returns whether {@code present} covers {@code parentSpans}, the keys of a tail. Thread-safe. */
+  /**
+   * Returns whether {@code present} covers {@code parentSpans}, the keys of a tail. Thread-safe.
+   */
   boolean coversTail(Terms present, TailShape shape, List<Span> parentSpans) {
     OwnedParents owned = lastOwnedParents;
     if (owned == null || !owned.coversTail(present, shape, parentSpans.getFirst())) {

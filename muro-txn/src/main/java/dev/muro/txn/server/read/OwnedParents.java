@@ -37,7 +37,9 @@ record OwnedParents(long epoch, List<TailShape.Source> sources, Span suffixes) {
     return new OwnedParents(terms.epoch(), shape.sources(), new Span(start, end));
   }
 
-  /** Returns whether it covers the tail {@code shape} of the parent with the keys {@code parent}. */
+  /**
+   * Returns whether it covers the tail {@code shape} of the parent with the keys {@code parent}.
+   */
   boolean coversTail(DirectReadPermit.Terms terms, TailShape shape, Span parent) {
     return epoch == terms.epoch()
         && sources.equals(shape.sources())
