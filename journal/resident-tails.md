@@ -7,14 +7,14 @@ A region's postings and their index take about 5.8 GB as resident spans, so a no
 
 ## Options
 
-The sizes are computed, for 732,000 accounts.
+The other sizes are computed, for 732,000 accounts.
 
 | Option | Memory | Result |
 |---|---|---|
 | Resident spans with holes: each parent's ten newest index entries, and their rows | 860 MB | Not built. Each entry repeats its key and a version header, a read needs two rounds, and a row's document comes along. |
 | A tail of a covering index | 330 MB | Not built. The engine would have to rebuild an index of 2 billion rows by itself, and store every posting twice. |
 | A tail that joins index entries with their rows | 320 MB | Designed, not built. It needs both writes of a posting in one batch, which a staged commit breaks. A load scans both key spaces, and a slice without an index has no tail. |
-| **A tail that is derived from the rows alone** | 370 MB | Chosen. The sort key is computed from the row, so each write is self-contained, and a load scans only the rows. The index only speeds up a miss. |
+| **A tail that is derived from the rows alone** | 383 MB, measured | Chosen. The sort key is computed from the row, so each write is self-contained, and a load scans only the rows. The index only speeds up a miss. |
 
 The storage layer knows no schema. A read carries the shape: key spaces, the depth of the parent's key, sort columns, a column mask and the limit.
 It travels as an optional part of the index scan, so every path that cannot use a tail reads the scan as before.
@@ -28,4 +28,54 @@ A tail has one timestamp, the highest of its writes, so it serves only direct re
 - If a miss used the ordinary two rounds, their samples would load the whole index and table while the tail is still loading. So the miss builds the tail itself, unsampled.
 - A mirror and its source would both scan the rows. The source now defers the mirror's chunk while it is building the same tails, and then copies its pages.
 
+- The first version dropped the tail in a query that may be shipped, and in a read at another site. Those few reads made the whole history resident beside its tails, so each posting rewrote two more pages.
+  Residency now also prices writes, and a load stops with the burst that started it.
+- The first version took a sort column from column group 0 even if the column was stored in another group. A miss noticed that, but a load would have sorted wrongly.
+
 This replaces `SiblingScan`, which needed parents of under 23 rows, and the shared seek of neighboring rows.
+
+## Measured
+
+All on a shared machine, with four cores for a cluster of four nodes and its client. The regions had 30,000 or 50,000 accounts with 67 postings each. Each figure is from one or two runs.
+
+| CPU time of the leader per saturated read, µs | Last ten | Balance, in the same runs |
+|---|---|---|
+| c18afc5e, from an earlier measurement with 122,000 such accounts | 157 | 23 to 37 |
+| Tail | 25, 28 | 21, 22 |
+| Tail over monthly slices | 33, 31 | 17, 21 |
+
+A sliced table pays for one probe of the pending writes per slice. Its rows and open indexes must all be in one group.
+
+The cache alone, on one thread, with 732,000 accounts, their tails and Zipf 0.6:
+
+| | |
+|---|---|
+| Read a tail | 1.8 to 2.2 µs |
+| Prove a new posting's key absent | 1.5 to 1.8 µs, without a filter |
+| Apply a transfer: two accounts, two postings and their index entries | 11 to 15 µs |
+| Load, from RocksDB with 67 postings per account | 40 µs per account, measured on 73,200; so 29 s for a region |
+
+About half of a write's time is misses of the processor's cache. Two changes address it:
+
+| Change | Result |
+|---|---|
+| A changed value is replaced in its page, and a new row is spliced into its tail without decoding the others | Kept. Not measured by itself. |
+| A first pass over each batch loads its pages, so that their misses overlap | Removed. With 20 transfers per batch it took 11.5 to 12 µs for the first 640 bytes of each page, and 13 for whole pages, against 14 to 15.5. Reads, which it does not change, were 14% faster in that run too. |
+| A hash table from keys to pages | Not built. The searches that it would replace are 14% of the time. |
+
+## Reads and the node loop
+
+- The connections of neighbors' calls move to a thread of their own after their hello. With its mirror off, a neighbor's read took about 45 µs there, at 2,700 a second.
+  Responses keep their order, so a read that needs the disk is declined, and comes back as a request.
+- On the loop, a snapshot's read uses only the row cache and RocksDB's block cache. A miss goes to the pool, whose read fills the block cache, so a repeated read is cached.
+- A request from another site that hits the caches stays on the loop. It costs less there than the two wake-ups of a hand-off.
+- Sessions still use the meter of disk waits, because RocksDB cannot tell whether a read of a file will wait.
+
+## What remains
+
+- **Two containers remain:** pages for whole spans, and the ring for recent results, with its cached scans for the operators and for writers. One cache of sparse and complete pages would delete the ring, but needs eviction by entry.
+  So far the ring only gives its memory to the spans when they lack some. That was not measured at full size.
+- **A restart loads the tails again,** for 29 s of CPU time, or about 150 s at the budget of a saturated node. Writing the pages to a file at a clean stop would avoid that.
+- **A new or closed slice changes the shape,** so all tails are loaded again.
+- **A read that meets a pending write does not use the tail.** In a sliced table it runs as operators.
+- **Hints still name the row.** Hints for IBANs that name only the region would save about 185 of 474 MB per node (computed), but the gateway must then ship a query on a partial hint. Storing the account number and resolving it through that key's hints would save 115 MB without shipping.

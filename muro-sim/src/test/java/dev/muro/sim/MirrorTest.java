@@ -320,6 +320,11 @@ class MirrorTest {
     defaults.cluster.runFor(Duration.ofSeconds(61));
 
     assertThat(defaults.bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT)).isNotDone();
+    for (int count = 0; count < 1000; count++) {
+      var _ = defaults.bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT);
+      defaults.cluster.runFor(Duration.ofMillis(1));
+    }
+    assertThat(defaults.bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT)).as("after a surge").isDone();
   }
 
   private CompletableFuture<Long> transferAt(NodeId gateway) {

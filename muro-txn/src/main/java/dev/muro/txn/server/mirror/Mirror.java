@@ -61,6 +61,7 @@ public final class Mirror implements CacheTarget {
   private final Queue<ReadRequest> misses = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedMissCount = new AtomicInteger();
   private final LongAdder readCount = new LongAdder();
+ private final LongAdder roundCount = new LongAdder();
 
   private RowCache cache;
   private DirectReadPermit permit;
@@ -93,8 +94,8 @@ public final class Mirror implements CacheTarget {
   /** Counts a round that was admitted here, and queues its reads if they missed. Thread-safe. */
   public void recordRound(List<ReadRequest> reads, boolean isMiss) {
     node.getControls().metrics().countEvent(isMiss ? Event.MIRROR_MISSES : Event.MIRROR_HITS);
-    if (!isMiss) {
-      readCount.increment();
+    roundCount.increment();
+ if (!isMiss) { readCount.increment();
       return;
     }
     for (ReadRequest read : reads) {
@@ -157,7 +158,12 @@ public final class Mirror implements CacheTarget {
     return ratio;
   }
 
-  NodeId getSource() {
+  /** Returns the rounds since the last call, hits and misses alike. */
+ long takeRoundCount() {
+ return roundCount.sumThenReset();
+ }
+
+ NodeId getSource() {
     return source;
   }
 

@@ -24,7 +24,10 @@ public final class Mirrors {
 
   private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
 
-  /** A group with read leases is seldom written, so its mirror costs only 16 polls a second. */
+  /** A mirror that did not pay starts again at this multiple of the rate that it had. */
+ private static final double SURGE_FACTOR = 8;
+
+ /** A group with read leases is seldom written, so its mirror costs only 16 polls a second. */
   private static final double REFERENCE_GROUP_RATE_FACTOR = 0.16;
 
   private final NodeServices node;
@@ -42,7 +45,10 @@ public final class Mirrors {
     /** When a closed mirror may be replaced. */
     long retryNanos;
 
-    Subscription(Mirror mirror, long nowNanos) {
+ /** This many calls in one tick replace it earlier, if it was closed for its low savings. */
+ double surgeCallCount = Double.POSITIVE_INFINITY;
+
+ Subscription(Mirror mirror, long nowNanos) {
       this.mirror = mirror;
       reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
       retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
@@ -73,9 +79,11 @@ public final class Mirrors {
     for (Subscription subscription : subscriptions.values()) {
       if (nowNanos >= subscription.reviewNanos && !subscription.mirror.isClosed()) {
         subscription.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
-        if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
+        double roundsPerTick = (double) subscription.mirror.takeRoundCount() * Timeouts.TICK_NANOS / REVIEW_INTERVAL_NANOS;
+ if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
           subscription.mirror.close();
           subscription.retryNanos = subscription.reviewNanos;
+ subscription.surgeCallCount = SURGE_FACTOR * Math.max(1, roundsPerTick);
         }
       }
     }
@@ -86,8 +94,9 @@ public final class Mirrors {
     callCounts.forEach(
         (groupId, count) -> {
           NodeId source = findSource(groupId);
-          if (count.sum() >= computeMinCallCount(groupId)
-              && !subscriptions.containsKey(groupId)
+ Subscription previous = subscriptions.get(groupId);
+ if (count.sum() >= computeMinCallCount(groupId)
+              && (previous == null || count.sum() >= previous.surgeCallCount)
               && source != null) {
             Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, store, permits);
             subscriptions.put(groupId, new Subscription(mirror, nowNanos));
