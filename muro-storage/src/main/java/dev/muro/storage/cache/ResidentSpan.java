@@ -3,6 +3,7 @@ package dev.muro.storage.cache;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
+import dev.muro.storage.mvcc.Mvcc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,7 @@ public final class ResidentSpan {
 
   private final Span range;
   private final PageMemory memory;
+  private final boolean holdsTails;
   private volatile FenceIndex<Segment> segments =
       FenceIndex.of(List.of(), segment -> segment.start);
   private volatile Bytes residentEnd;
@@ -47,10 +49,14 @@ public final class ResidentSpan {
 
   private int pendingBytes;
 
+  /** Other threads may read an earlier value. */
+  private long deletedBytes;
+
   /** The writes to the range so far, resident or not. Other threads may read an earlier count. */
   private int writeCount;
 
-  ResidentSpan(Span range, PageMemory memory) {
+  ResidentSpan(Span range, PageMemory memory, boolean holdsTails) {
+    this.holdsTails = holdsTails;
     this.range = range;
     this.memory = memory;
     residentEnd = range.start();
@@ -72,6 +78,11 @@ public final class ResidentSpan {
   /** Returns whether the cache has dropped this span for good. */
   public boolean isRemoved() {
     return removed;
+  }
+
+  /** Returns the size of the tombstones and empty tails that were written since it was empty. */
+  public long getDeletedBytes() {
+    return deletedBytes;
   }
 
   /** Returns the number of writes to the range, which wraps around. */
@@ -176,9 +187,19 @@ public final class ResidentSpan {
     Page page = Objects.requireNonNull(findFloorPage(key));
     int previousBytes = page.capacityBytes;
     boolean isWritten =
-        key.length() <= PageImage.MAX_KEY_BYTES && memory.tryWrite(page, key, write);
+        key.length() <= PageImage.MAX_KEY_BYTES
+            && memory.tryWrite(
+                page, key, (_, index) -> countDeletion(key, write.computeValue(page, index)));
     sizeBytes += page.capacityBytes - previousBytes;
     return isWritten && (page.getSizeBytes() <= 2 * PageImage.TARGET_BYTES || trySplitPage(page));
+  }
+
+  /** Returns {@code value}. */
+  private @Nullable Bytes countDeletion(Bytes key, @Nullable Bytes value) {
+    if (value != null && (holdsTails ? new Tail(value).isEmpty() : Mvcc.isDeletion(value))) {
+      deletedBytes += key.length() + value.length();
+    }
+    return value;
   }
 
   private boolean trySplitPage(Page page) {
@@ -263,5 +284,6 @@ public final class ResidentSpan {
     residentEnd = Bytes.wrap(end.unwrap());
     segments = FenceIndex.of(retained, segment -> segment.start);
     evicted.forEach(this::freePage);
+    deletedBytes = Math.min(deletedBytes, sizeBytes);
   }
 }

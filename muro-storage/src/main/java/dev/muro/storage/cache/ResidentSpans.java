@@ -178,7 +178,8 @@ public final class ResidentSpans {
   /** Adds a span without a resident part. {@code range} must not overlap that of another one. */
   public ResidentSpan addSpan(Span range) {
     ResidentSpan added =
-        new ResidentSpan(tailShape == null ? range : tailShape.alignRange(range), pageMemory);
+        new ResidentSpan(
+            tailShape == null ? range : tailShape.alignRange(range), pageMemory, tailShape != null);
     runLocked(
         () -> {
           List<ResidentSpan> changed = spans.copyValues();

@@ -87,6 +87,11 @@ public record Tail(Bytes encoded) {
     return encoded.get(0) == OVERSIZED;
   }
 
+  /** Returns whether the parent has no row. */
+  boolean isEmpty() {
+    return encoded.get(0) == COMPLETE && encoded.get(1) == 0;
+  }
+
   /** Returns whether it has the parent's first {@code rowCount} rows, or all of them. */
   boolean hasRows(int rowCount) {
     return encoded.get(1) >= rowCount || encoded.get(0) == COMPLETE;

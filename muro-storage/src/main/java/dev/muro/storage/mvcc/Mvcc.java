@@ -55,6 +55,11 @@ public final class Mvcc {
     return VersionChain.decodeValue(versions, MAX_TIMESTAMP);
   }
 
+  /** Returns whether the newest version in the stored entry {@code versions} is a deletion. */
+  public static boolean isDeletion(Bytes versions) {
+    return VersionCodec.isTombstone(versions);
+  }
+
   /** Returns when the newest version in the stored entry {@code versions} was written. */
   public static long decodeNewestTimestamp(Bytes versions) {
     return VersionCodec.decodeTimestamp(versions);

@@ -175,6 +175,20 @@ final class TailTest {
   }
 
   @Test
+  void onlyParentsWithoutRowsCountAsDeleted() {
+    ResidentSpan span = loadTails(HIGHEST);
+    writeRow(new Row(1, 1, 20, ""));
+    writeRow(new Row(1, 2, 20, ""));
+    replaceRow(rowsByKey.remove(List.of(1L, 1L)), null);
+    assertThat(span.getDeletedBytes()).isZero();
+
+    replaceRow(rowsByKey.remove(List.of(1L, 2L)), null);
+    assertThat(span.getDeletedBytes()).isPositive();
+    store.getRowCache().findOrAddTailSpans(HIGHEST).evictFromSpan(span, Long.MAX_VALUE);
+    assertThat(span.getDeletedBytes()).isZero();
+  }
+
+  @Test
   void tailThatWasReadBetweenARowAndItsIndexEntryIsDropped() {
     Row row = new Row(1, 1, 20, "");
     timestamp++;
@@ -280,12 +294,13 @@ final class TailTest {
     }
   }
 
-  private void loadTails(TailShape shape) {
+  private ResidentSpan loadTails(TailShape shape) {
     ResidentSpans spans = store.getRowCache().findOrAddTailSpans(shape);
     ResidentSpan span = spans.addSpan(TailShape.getKeySpaceRange(shape.getHomeKeySpaceId()));
     spans.beginChunk(span);
     spans.appendChunk(span, CacheChunk.readChunk(store, span.getRemainder(), shape, 1 << 20));
     assertThat(span.getRemainder().isEmpty()).isTrue();
+    return span;
   }
 
   private void checkTail(Tail tail, TailShape shape, long parent) {

@@ -61,7 +61,7 @@ public final class Mirror implements CacheTarget {
   private final Queue<ReadRequest> misses = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedMissCount = new AtomicInteger();
   private final LongAdder readCount = new LongAdder();
- private final LongAdder roundCount = new LongAdder();
+  private final LongAdder roundCount = new LongAdder();
 
   private RowCache cache;
   private DirectReadPermit permit;
@@ -95,7 +95,8 @@ public final class Mirror implements CacheTarget {
   public void recordRound(List<ReadRequest> reads, boolean isMiss) {
     node.getControls().metrics().countEvent(isMiss ? Event.MIRROR_MISSES : Event.MIRROR_HITS);
     roundCount.increment();
- if (!isMiss) { readCount.increment();
+    if (!isMiss) {
+      readCount.increment();
       return;
     }
     for (ReadRequest read : reads) {
@@ -159,11 +160,11 @@ public final class Mirror implements CacheTarget {
   }
 
   /** Returns the rounds since the last call, hits and misses alike. */
- long takeRoundCount() {
- return roundCount.sumThenReset();
- }
+  long takeRoundCount() {
+    return roundCount.sumThenReset();
+  }
 
- NodeId getSource() {
+  NodeId getSource() {
     return source;
   }
 

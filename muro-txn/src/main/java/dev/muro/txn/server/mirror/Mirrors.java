@@ -25,9 +25,9 @@ public final class Mirrors {
   private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
 
   /** A mirror that did not pay starts again at this multiple of the rate that it had. */
- private static final double SURGE_FACTOR = 8;
+  private static final double SURGE_FACTOR = 8;
 
- /** A group with read leases is seldom written, so its mirror costs only 16 polls a second. */
+  /** A group with read leases is seldom written, so its mirror costs only 16 polls a second. */
   private static final double REFERENCE_GROUP_RATE_FACTOR = 0.16;
 
   private final NodeServices node;
@@ -45,10 +45,10 @@ public final class Mirrors {
     /** When a closed mirror may be replaced. */
     long retryNanos;
 
- /** This many calls in one tick replace it earlier, if it was closed for its low savings. */
- double surgeCallCount = Double.POSITIVE_INFINITY;
+    /** This many calls in one tick replace it earlier, if it was closed for its low savings. */
+    double surgeCallCount = Double.POSITIVE_INFINITY;
 
- Subscription(Mirror mirror, long nowNanos) {
+    Subscription(Mirror mirror, long nowNanos) {
       this.mirror = mirror;
       reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
       retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
@@ -79,11 +79,14 @@ public final class Mirrors {
     for (Subscription subscription : subscriptions.values()) {
       if (nowNanos >= subscription.reviewNanos && !subscription.mirror.isClosed()) {
         subscription.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
-        double roundsPerTick = (double) subscription.mirror.takeRoundCount() * Timeouts.TICK_NANOS / REVIEW_INTERVAL_NANOS;
- if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
+        double roundsPerTick =
+            (double) subscription.mirror.takeRoundCount()
+                * Timeouts.TICK_NANOS
+                / REVIEW_INTERVAL_NANOS;
+        if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
           subscription.mirror.close();
           subscription.retryNanos = subscription.reviewNanos;
- subscription.surgeCallCount = SURGE_FACTOR * Math.max(1, roundsPerTick);
+          subscription.surgeCallCount = SURGE_FACTOR * Math.max(1, roundsPerTick);
         }
       }
     }
@@ -94,8 +97,8 @@ public final class Mirrors {
     callCounts.forEach(
         (groupId, count) -> {
           NodeId source = findSource(groupId);
- Subscription previous = subscriptions.get(groupId);
- if (count.sum() >= computeMinCallCount(groupId)
+          Subscription previous = subscriptions.get(groupId);
+          if (count.sum() >= computeMinCallCount(groupId)
               && (previous == null || count.sum() >= previous.surgeCallCount)
               && source != null) {
             Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, store, permits);

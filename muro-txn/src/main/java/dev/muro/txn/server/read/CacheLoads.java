@@ -113,9 +113,10 @@ public final class CacheLoads {
   private static final int EVICTION_DIVISOR = 64;
 
   /**
-   * Mirrors and tails keep deleted keys, so they reload a span that writes have doubled by this.
+   * Mirrors and tails keep deleted keys, so they reload a span once those exceed half of it by
+   * this.
    */
-  private static final long MIN_RELOAD_GROWTH_BYTES = 16 << 10;
+  private static final long MIN_RELOAD_DELETED_BYTES = 16 << 10;
 
   private static final long RETRY_DELAY_NANOS = 3_000 * Timeouts.MILLISECOND;
 
@@ -295,7 +296,7 @@ public final class CacheLoads {
     } else if (sizeBytes > 0 && computeWriteCostRatio(candidate) > MAX_WRITE_COST_RATIO) {
       candidate.evictBytes(computeEvictionBytes(candidate.target.getCache()));
     } else if ((!candidate.target.equals(localTarget) || candidate.spans.getTailShape() != null)
-        && sizeBytes > 2 * candidate.loadedBytes + MIN_RELOAD_GROWTH_BYTES) {
+        && candidate.span.getDeletedBytes() > sizeBytes / 2 + MIN_RELOAD_DELETED_BYTES) {
       candidate.evictBytes(sizeBytes);
     }
   }

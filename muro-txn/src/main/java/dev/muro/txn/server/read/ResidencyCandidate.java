@@ -38,9 +38,6 @@ final class ResidencyCandidate {
   /** The estimated size of the part that is not resident; 0 before the first chunk. */
   long remainingBytes;
 
-  /** The growth of {@link #span} that is due to chunks instead of writes. */
-  long loadedBytes;
-
   /** No chunk is read before this time. */
   long retryNanos = Long.MIN_VALUE;
 
@@ -67,9 +64,7 @@ final class ResidencyCandidate {
   }
 
   void appendChunk(CacheChunk chunk) {
-    long previousBytes = span.getSizeBytes();
     spans.appendChunk(span, chunk);
-    loadedBytes += span.getSizeBytes() - previousBytes;
     remainingBytes = chunk.remainingBytes();
   }
 
@@ -77,6 +72,5 @@ final class ResidencyCandidate {
     long previousBytes = span.getSizeBytes();
     spans.evictFromSpan(span, minBytes);
     remainingBytes += previousBytes - span.getSizeBytes();
-    loadedBytes = Math.min(loadedBytes, span.getSizeBytes());
   }
 }
