@@ -4,12 +4,15 @@ import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.moves.MoveStep;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.search.LayoutProposal;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
@@ -17,8 +20,12 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -100,6 +107,76 @@ public final class AllocatorControl {
   public CompletableFuture<Proposal> proposeLayout(@Nullable Double alpha) {
     return sendUntilAccepted(new ControlProtocol.ProposeLayout(alpha))
         .thenApply(response -> ((ControlProtocol.Proposed) response).proposal());
+  }
+
+  /** See {@link CapacityPlan#predictUtilization}. */
+  public CompletableFuture<List<CapacityPlan.NodeUtilization>> planCapacity(
+      CapacityPlan.Scenario scenario) {
+    topology.requireActive(ClusterFeature.ALLOCATOR_MEASUREMENTS);
+    return sendUntilAccepted(new ControlProtocol.PlanCapacity(scenario))
+        .thenApply(response -> ((ControlProtocol.CapacityPlanned) response).nodes());
+  }
+
+  /**
+   * Returns a warning if {@code peak} would saturate a node, also with its site lost. It is empty
+   * too if the allocator cannot tell within a few seconds.
+   */
+  public CompletableFuture<Optional<String>> checkPeak(AllocatorPolicy.Peak peak) {
+    SiteId lostSite = topology.getSites().size() < 3 ? null : peak.site();
+    return findOverload(new CapacityPlan.Scenario(peak.site(), peak.operationsPerSecond(), null))
+        .thenCombine(
+            findOverload(
+                new CapacityPlan.Scenario(peak.site(), peak.operationsPerSecond(), lostSite)),
+            (withSite, withoutSite) -> withSite.or(() -> withoutSite));
+  }
+
+  /** Returns the warnings of {@link #checkPeak} for the highest coming peak of each site. */
+  public CompletableFuture<List<String>> checkAnnouncedPeaks() {
+    return store
+        .readPolicy()
+        .thenCompose(
+            policy -> {
+              Map<SiteId, AllocatorPolicy.Peak> highest = new TreeMap<>();
+              policy.peaks().stream()
+                  .filter(
+                      peak ->
+                          peak.endNanos() > getWallNanos()
+                              && topology.getSites().contains(peak.site()))
+                  .sorted(Comparator.comparingDouble(AllocatorPolicy.Peak::operationsPerSecond))
+                  .forEach(peak -> highest.put(peak.site(), peak));
+              return Futures.collectAll(highest.values().stream().map(this::checkPeak).toList());
+            })
+        .thenApply(warnings -> warnings.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<String>> findOverload(CapacityPlan.Scenario scenario) {
+    if (!topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return pollUntilPresent(
+            () -> sendRequest(new ControlProtocol.PlanCapacity(scenario)),
+            DIRECTORY_TIMEOUT_NANOS,
+            "the allocator is unreachable")
+        .handle(
+            (response, _) ->
+                response instanceof ControlProtocol.CapacityPlanned(var nodes)
+                    ? nodes.stream()
+                        .filter(node -> !node.fits())
+                        .findFirst()
+                        .map(node -> describeOverload(scenario, node))
+                    : Optional.empty());
+  }
+
+  private String describeOverload(
+      CapacityPlan.Scenario scenario, CapacityPlan.NodeUtilization node) {
+    return String.format(
+        Locale.ROOT,
+        "The peak of %.0f operations/s at %s does not fit%s: node %s would need %.0f%% of its cores.",
+        scenario.operationsPerSecond(),
+        topology.getSiteName(scenario.site()),
+        scenario.lostSite() == null ? "" : " if that site is lost",
+        topology.getNode(node.node()).name(),
+        100 * node.utilization());
   }
 
   /** Starts {@code decision} as soon as its groups are idle, and returns the move's identifier. */

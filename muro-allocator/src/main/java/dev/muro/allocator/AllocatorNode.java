@@ -85,7 +85,9 @@ public final class AllocatorNode {
             Math.ceilDiv(2 * siteBudget, siteNodeCount),
             SampleWindow.MIN_SITE_SAMPLES_PER_REPORT,
             siteBudget);
-    this.sampler = new WorkloadSampler(nodeBudget, environment.random());
+    this.sampler =
+        new WorkloadSampler(
+            nodeBudget, environment.random(), environment.clock()::getMonotonicNanos);
     this.statementReporter = new StatementReporter(environment);
     this.agent =
         new SiteAgent(environment, topology, new SampleReservoir(siteBudget, environment.random()));
@@ -149,17 +151,19 @@ public final class AllocatorNode {
             1,
             MAX_DEMAND_FACTOR);
     List<LedGroup> groups = reporter.listLedGroups();
+    boolean sendsMeasurements = topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS);
     NodeResources resources =
         utilization.smoothResources(dependencies.resources().get(), loopDelayNanos, demandFactor);
     sendMessage(
         SiteAgent.findAgent(topology, self, transport),
         new NodeReport(
-            sampler.drain().stream().map(sample -> sample.multiplyWeight(demandFactor)).toList(),
+            sampler.drain().stream()
+                .map(sample -> sample.multiplyWeight(demandFactor))
+                .map(sample -> sendsMeasurements ? sample : sample.withoutLatency())
+                .toList(),
             access == null ? List.of() : statementReporter.drainCounts(access.statements()),
             groups,
-            topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS)
-                ? resources
-                : resources.withFileSystem(null),
+            sendsMeasurements ? resources : resources.withFileSystem(null),
             roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));

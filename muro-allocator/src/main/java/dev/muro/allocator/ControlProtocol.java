@@ -1,6 +1,8 @@
 package dev.muro.allocator;
 
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.allocator.search.Decision;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's requests to the global allocator. */
@@ -20,6 +22,8 @@ final class ControlProtocol {
   /** A dry run; without {@code alpha}, for that of the policy. */
   record ProposeLayout(@Nullable Double alpha) implements Request {}
 
+  record PlanCapacity(CapacityPlan.Scenario scenario) implements Request {}
+
   sealed interface Response {}
 
   /** The node is not the allocator, is not ready, or the group is moving. */
@@ -30,4 +34,6 @@ final class ControlProtocol {
   record Done() implements Response {}
 
   record MoveStarted(long moveId) implements Response {}
+
+  record CapacityPlanned(List<CapacityPlan.NodeUtilization> nodes) implements Response {}
 }

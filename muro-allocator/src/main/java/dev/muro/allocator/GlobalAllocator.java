@@ -9,11 +9,14 @@ import dev.muro.allocator.policy.UncommittedConstraints;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.AllocationSearch;
 import dev.muro.allocator.search.Assignment;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.allocator.search.ClusterState;
+import dev.muro.allocator.search.CpuCurves;
 import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.GroupState;
 import dev.muro.allocator.search.LayoutProposal;
+import dev.muro.allocator.search.MoveLatency;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SearchMemory;
 import dev.muro.allocator.search.SizeSample;
@@ -44,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,6 +123,7 @@ final class GlobalAllocator {
   private @Nullable UncommittedConstraints uncommittedConstraints;
   private @Nullable AllocationSearch search;
   private @Nullable CostModel costModel;
+  private CpuCurves cpuCurves = CpuCurves.NONE;
   private boolean stopped;
   private long roundCount;
   private long policyLoadCount;
@@ -251,7 +256,10 @@ final class GlobalAllocator {
 
   private void runRound(AllocationSearch loadedSearch, ClusterState cluster, Workload workload) {
     record Result(
-        List<Decision> decisions, SearchMemory memory, Map<GroupId, Double> realizedGains) {}
+        List<Decision> decisions,
+        SearchMemory memory,
+        Map<GroupId, Double> realizedGains,
+        Map<Decision, MoveLatency> latencies) {}
     double nowSeconds = getNowSeconds();
     List<MoveExecutor.FinishedMove> finishedMoves = executor.drainMovesToEvaluate();
     Map<GroupId, Assignment> previous = new TreeMap<>();
@@ -273,10 +281,12 @@ final class GlobalAllocator {
                     new Result(
                         loadedSearch.decide(cluster, workload, nowSeconds),
                         loadedSearch.saveMemory(),
-                        AllocationSearch.computeRealizedGains(cluster, workload, previous)))
+                        AllocationSearch.computeRealizedGains(cluster, workload, previous),
+                        loadedSearch.getMoveLatencies()))
             .whenComplete(
                 (result, failure) -> {
                   searching = false;
+                  cpuCurves = loadedSearch.getCpuCurves();
                   wasRoundIdle =
                       failure == null
                           && result.decisions().isEmpty()
@@ -299,15 +309,19 @@ final class GlobalAllocator {
                       var _ = dependencies.store().writeMemory(result.memory());
                     }
                     finishedMoves.forEach(
-                        finished -> recordRealizedGain(finished.move(), result.realizedGains()));
+                        finished ->
+                            recordRealizedGain(
+                                finished.move(), result.realizedGains(), result.latencies()));
                   }
                 }));
   }
 
-  private void recordRealizedGain(MoveRecord move, Map<GroupId, Double> gains) {
+  private void recordRealizedGain(
+      MoveRecord move, Map<GroupId, Double> gains, Map<Decision, MoveLatency> latencies) {
     Double gain = gains.get(move.decision().groupId());
     if (gain != null) {
-      var _ = dependencies.store().updateMove(move.withRealizedGain(gain));
+      var _ =
+          dependencies.store().updateMove(move.withOutcome(gain, latencies.get(move.decision())));
     }
   }
 
@@ -350,25 +364,27 @@ final class GlobalAllocator {
             environment.clock().getWallNanos()));
   }
 
-  private CompletableFuture<ControlProtocol.Response> proposeLayout(@Nullable Double alpha) {
+  private static ControlProtocol.Response proposeLayout(
+      ClusterState cluster, Workload workload, @Nullable Double alpha) {
+    ClusterState assumed =
+        alpha == null ? cluster : cluster.withPolicy(cluster.policy().withAlpha(alpha));
+    return new ControlProtocol.Proposed(
+        new AllocatorControl.Proposal(
+            LayoutProposal.proposeLayout(assumed, workload),
+            LayoutProposal.computeOperationsPerSecond(assumed, workload)));
+  }
+
+  /** Runs {@code dryRun} off the loop, on the present state and samples. */
+  private CompletableFuture<ControlProtocol.Response> startDryRun(
+      BiFunction<ClusterState, Workload, ControlProtocol.Response> dryRun) {
     ClusterState cluster = describeCluster().orElse(null);
-    // The proposal would silently omit a group whose leader has not reported its present state.
+    // The result would silently omit a group whose leader has not reported its present state.
     int groupCount = dependencies.directory().getLayout().getRoutes().size();
     if (cluster == null || cluster.groups().isEmpty() || cluster.groups().size() < groupCount) {
       return CompletableFuture.completedFuture(new ControlProtocol.Retry());
     }
-    ClusterState assumed =
-        alpha == null ? cluster : cluster.withPolicy(cluster.policy().withAlpha(alpha));
     Workload workload = window.getWorkload(getNowSeconds());
-    return environment
-        .loop()
-        .offload(
-            WorkClass.BACKGROUND,
-            () ->
-                new ControlProtocol.Proposed(
-                    new AllocatorControl.Proposal(
-                        LayoutProposal.proposeLayout(assumed, workload),
-                        LayoutProposal.computeOperationsPerSecond(assumed, workload))));
+    return environment.loop().offload(WorkClass.BACKGROUND, () -> dryRun.apply(cluster, workload));
   }
 
   CompletableFuture<ControlProtocol.Response> handleRequest(ControlProtocol.Request request) {
@@ -389,7 +405,15 @@ final class GlobalAllocator {
                         ? new ControlProtocol.MoveStarted(id.getAsLong())
                         : new ControlProtocol.Retry());
       }
-      case ControlProtocol.ProposeLayout(Double alpha) -> proposeLayout(alpha);
+      case ControlProtocol.ProposeLayout(Double alpha) ->
+          startDryRun((cluster, workload) -> proposeLayout(cluster, workload, alpha));
+      case ControlProtocol.PlanCapacity(CapacityPlan.Scenario scenario) -> {
+        CpuCurves curves = cpuCurves;
+        yield startDryRun(
+            (cluster, workload) ->
+                new ControlProtocol.CapacityPlanned(
+                    CapacityPlan.predictUtilization(cluster, workload, curves, scenario)));
+      }
       case ControlProtocol.CancelMove(long moveId) -> {
         executor.cancelMove(moveId).ifPresent(this::holdGroups);
         yield CompletableFuture.completedFuture(new ControlProtocol.Done());

@@ -135,7 +135,7 @@ class AllocatorNodeTest {
     Action action = new Action.Reassign(new Assignment(voters.getLast(), voters, List.of()));
     Decision decision = new Decision(group.getGroupId(), Decision.Kind.LEADER, action, "late", 1);
     MoveRecord move =
-        new MoveRecord(1, decision, MoveRecord.State.RUNNING, 0, 1, 0, "", null, null);
+        new MoveRecord(1, decision, MoveRecord.State.RUNNING, 0, 1, 0, "", null, null, null);
 
     database.await(database.getNodeAt(CLIENT_SITE).moves().insertMove(move, _ -> false));
     database.simulation.runFor(Duration.ofSeconds(15));

@@ -20,6 +20,17 @@ public record Demand(
     double readBytesPerSecond,
     double writeBytesPerSecond) {
 
+  /** Returns {@code factor} times this demand, from {@code newOrigin}. */
+  public Demand scaleTo(SiteId newOrigin, double factor) {
+    return new Demand(
+        newOrigin,
+        factor * snapshotReadsPerSecond,
+        factor * lockingReadsPerSecond,
+        factor * commitsPerSecond,
+        factor * readBytesPerSecond,
+        factor * writeBytesPerSecond);
+  }
+
   /** Returns the rate of read rounds and commits together. */
   public double getRequestsPerSecond() {
     return snapshotReadsPerSecond + lockingReadsPerSecond + commitsPerSecond;

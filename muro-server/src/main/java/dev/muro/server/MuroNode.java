@@ -374,7 +374,7 @@ public final class MuroNode implements AutoCloseable {
     gate.closePorts();
     SqlServices sql = startSqlServices(environment, topology, transport, data, columns);
     SqlEngine engine = new SqlEngine(sql.engine());
-    StatusOperations.registerOperations(operators, sql.admin());
+    StatusOperations.registerOperations(operators, sql.admin(), data.allocatorControl());
     scheduleRefresh("load", sql.admin()::measureLoad);
     scheduleRefresh(
         "scrub schedule",

@@ -3,6 +3,8 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Directs the allocator over SQL, from a node that does not run it. */
@@ -82,6 +84,31 @@ class OperatorProcedureTest extends ClusterTestBase {
   }
 
   @Test
+  void impossiblePeakDoesNotFit() throws SQLException {
+    executeSql("CREATE TABLE visits (id int PRIMARY KEY)");
+    assertSqlState("55000", "CALL muro.plan_capacity('s2', 10)");
+    executeSql("INSERT INTO visits VALUES (1)");
+    List<String> nodes = List.of();
+    while (nodes.isEmpty()) {
+      executeSql("SELECT * FROM visits WHERE id = 1");
+      try {
+        nodes = executeSql("CALL muro.plan_capacity('s3', 1e9, 's3')");
+      } catch (SQLException e) {
+        // The first sample has yet to reach the allocator.
+        assertThat(e.getSQLState()).isEqualTo("55000");
+      }
+    }
+    assertThat(nodes).noneMatch(row -> row.startsWith("s3")).first().asString().endsWith("|f");
+
+    String announcement = "CALL muro.announce_peak('s3', %s, '2999-01-01', '2999-01-02')";
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(announcement.formatted("1e9"));
+      assertThat(statement.getWarnings().getMessage()).contains("at s3 does not fit: node");
+    }
+    executeSql(announcement.formatted("0"));
+  }
+
+  @Test
   void invalidCallsAreRefused() throws SQLException {
     executeSql("CREATE TABLE notes (id int PRIMARY KEY)");
     assertSqlState("42883", "CALL muro.missing()");
@@ -97,6 +124,8 @@ class OperatorProcedureTest extends ClusterTestBase {
     assertSqlState("22023", "CALL muro.set_constraint('notes', 4, 's0,s1,s2')");
     assertSqlState("22023", "CALL muro.set_commit_limit('notes', 0)");
     assertSqlState("42P01", "CALL muro.set_commit_limit('missing', 50)");
+    assertSqlState("22023", "CALL muro.plan_capacity('s0', 'NaN')");
+    assertSqlState("42704", "CALL muro.plan_capacity('s0', 1, 'nowhere')");
     assertSqlState("25001", "BEGIN; CALL muro.pause_allocator()");
   }
 }

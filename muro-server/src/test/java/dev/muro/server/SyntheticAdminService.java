@@ -190,7 +190,8 @@ final class SyntheticAdminService implements AdminService {
                   2,
                   "",
                   708.0,
-                  new MoveSubject("a,b", "accounts: id >= " + index, route.descriptor().spans()));
+                  new MoveSubject("a,b", "accounts: id >= " + index, route.descriptor().spans()),
+                  null);
             })
         .toList();
   }

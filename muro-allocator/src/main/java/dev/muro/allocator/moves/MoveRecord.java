@@ -3,6 +3,7 @@ package dev.muro.allocator.moves;
 import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.MoveLatency;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.common.AddedField;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param realizedGain the fall of the objective under the traffic that followed the move, once
  *     known
  * @param subject null for a move of a release up to 0.4.0
+ * @param latency of the requests to the group, once measured
  */
 public record MoveRecord(
     long moveId,
@@ -26,7 +28,8 @@ public record MoveRecord(
     long finishedAtNanos,
     String failure,
     @Nullable Double realizedGain,
-    @AddedField @Nullable MoveSubject subject) {
+    @AddedField @Nullable MoveSubject subject,
+    @AddedField @Nullable MoveLatency latency) {
 
   /** A move starts as {@code RUNNING} and ends in one of the other states. */
   public enum State {
@@ -37,7 +40,7 @@ public record MoveRecord(
   }
 
   static MoveRecord start(long moveId, Decision decision, MoveSubject subject, long nowNanos) {
-    return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "", null, subject);
+    return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "", null, subject, null);
   }
 
   /** Returns whether the move concerned {@code fragment}, whichever group had its keys then. */
@@ -60,7 +63,8 @@ public record MoveRecord(
         finishedAtNanos,
         failure,
         realizedGain,
-        subject);
+        subject,
+        latency);
   }
 
   MoveRecord finish(State finalState, String finalFailure, long nowNanos) {
@@ -73,11 +77,12 @@ public record MoveRecord(
         nowNanos,
         finalFailure,
         realizedGain,
-        subject);
+        subject,
+        latency);
   }
 
-  /** Returns this record with the gain that was observed after the move. */
-  public MoveRecord withRealizedGain(double gain) {
+  /** Returns this record with what was observed after the move. */
+  public MoveRecord withOutcome(double gain, @Nullable MoveLatency measured) {
     return new MoveRecord(
         moveId,
         decision,
@@ -87,6 +92,7 @@ public record MoveRecord(
         finishedAtNanos,
         failure,
         gain,
-        subject);
+        subject,
+        measured);
   }
 }

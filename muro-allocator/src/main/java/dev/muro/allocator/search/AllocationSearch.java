@@ -19,6 +19,7 @@ public final class AllocationSearch {
   private static final double MAX_ELAPSED_SECONDS = 10;
 
   private final MoveHistories histories;
+  private final MoveEvaluator evaluator = new MoveEvaluator();
   private double lastRoundSeconds;
 
   /** Creates a search that continues where the one that produced {@code memory} stopped. */
@@ -40,6 +41,7 @@ public final class AllocationSearch {
     histories.beginRound(cluster, times);
     histories.census.addSamples(cluster.families(), workload, nowSeconds);
     Set<GroupId> damagedGroups = new RepairPlanner(round).planRepairs();
+    evaluator.evaluateMoves(round, workload, damagedGroups);
     new ReliefPlanner(round).planHandovers();
     List<GroupWorkload> groups = new ArrayList<>(round.groups);
     groups.sort(Comparator.comparingDouble(group -> -group.traffic().getRequestsPerSecond()));
@@ -56,7 +58,13 @@ public final class AllocationSearch {
     }
     planStorage(round, workload);
     new GroupMerger(round).planMerges();
+    evaluator.recordDecisions(round, workload);
     return round.listDecisions();
+  }
+
+  /** Returns the measured latency around each recent move that had enough requests. */
+  public Map<Decision, MoveLatency> getMoveLatencies() {
+    return evaluator.getLatencies();
   }
 
   private void planStorage(RoundContext round, Workload workload) {
@@ -77,6 +85,11 @@ public final class AllocationSearch {
       }
     }
     new DiskBalancer(round).planMoves();
+  }
+
+  /** Returns the nodes' utilization by their work, as measured so far. */
+  public CpuCurves getCpuCurves() {
+    return histories.cpuCurves.getCurves();
   }
 
   /** Returns what a successor needs in order to keep backing off. */

@@ -24,9 +24,18 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
 
   /** Returns every group of {@code cluster} with its accesses in {@code workload}. */
   static List<GroupWorkload> attributeWorkload(ClusterState cluster, Workload workload) {
+    return attributeWorkload(cluster, workload, computePeakFactors(cluster, workload));
+  }
+
+  /** The same at the sampled rates, whatever peaks are announced. */
+  static List<GroupWorkload> attributeMeasuredWorkload(ClusterState cluster, Workload workload) {
+    return attributeWorkload(cluster, workload, Map.of());
+  }
+
+  private static List<GroupWorkload> attributeWorkload(
+      ClusterState cluster, Workload workload, Map<SiteId, Double> peakFactors) {
     Map<GroupId, List<Observation>> observationsByGroup = new HashMap<>();
     GroupIndex index = new GroupIndex(cluster.groups());
-    Map<SiteId, Double> peakFactors = computePeakFactors(cluster, workload);
     int sampleIndex = 0;
     for (Workload.Batch batch : workload.batches()) {
       if (!cluster.isAvailable(batch.origin())) {

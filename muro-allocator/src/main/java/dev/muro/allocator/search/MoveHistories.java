@@ -26,6 +26,7 @@ final class MoveHistories {
 
   final SitePressure pressure = new SitePressure();
   final FileSystems fileSystems = new FileSystems();
+  final CpuCurveFitter cpuCurves = new CpuCurveFitter();
   final OriginCensus census = new OriginCensus();
   final SparseSamples sparseSamples = new SparseSamples();
 

@@ -85,6 +85,8 @@ final class MoveHistory {
   private double opportunitySeconds;
   private double forgoneScore;
   private @Nullable Shape previousShape;
+  private @Nullable Placement lostPlacement;
+  private double lossSeconds;
   private int reversalCount;
   private double lastMoveSeconds;
 
@@ -530,6 +532,19 @@ final class MoveHistory {
     provenRequestsPerSecond = leaderRequestsPerSecond;
     idleSeconds = 0;
     clearOpportunity();
+  }
+
+  /** Records that the move to {@code placement} has raised the measured latency, and is undone. */
+  void recordLoss(Placement placement, double nowSeconds) {
+    lostPlacement = placement;
+    lossSeconds = nowSeconds;
+  }
+
+  /** Returns whether a recent move to a placement like {@code target} was undone. */
+  boolean hasLostWith(Placement target, double nowSeconds) {
+    return lostPlacement != null
+        && Shape.of(lostPlacement).equals(Shape.of(target))
+        && nowSeconds - lossSeconds < REVERSAL_MEMORY_SECONDS;
   }
 
   /** Records a move on the way to the target of the opportunity, which continues. */

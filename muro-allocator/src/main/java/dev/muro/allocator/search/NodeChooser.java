@@ -129,12 +129,23 @@ final class NodeChooser {
     NodeId leader = group.assignment().leader();
     if (busyNode.equals(leader)) {
       return findRelief(
-          group,
-          busyNode,
-          new Limit(
-              loads::countLeaderShares,
-              loads.getMaxLeaderShares(leader),
-              loads.isSettled(leader) ? MIN_SETTLED_RELIEF : MIN_RELIEF));
+              group,
+              busyNode,
+              new Limit(
+                  loads::countLeaderShares,
+                  loads.getMaxLeaderShares(leader),
+                  loads.isSettled(leader) ? MIN_SETTLED_RELIEF : MIN_RELIEF))
+          .or(
+              () ->
+                  loads.isSaturatedLeader(leader) && cluster.isOneLeaderEnough(leader)
+                      ? findRelief(
+                          group,
+                          busyNode,
+                          new Limit(
+                              loads::predictUtilization,
+                              NodeResources.SATURATED_UTILIZATION,
+                              MIN_RELIEF))
+                      : Optional.empty());
     }
     SiteId leaderSite = topology.getSiteOf(leader);
     // A follower's copy crosses the wide area, so later it moves only if clients are delayed.

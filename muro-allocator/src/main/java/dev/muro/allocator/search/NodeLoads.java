@@ -94,6 +94,8 @@ final class NodeLoads {
   private final Map<GroupId, GroupLoad> groupLoads = new HashMap<>();
   private final Map<SiteId, Double> plannedLeaderCoresByHome = new HashMap<>();
   private final Map<GroupId, Map<SiteId, Double>> plannedLeaseCores = new HashMap<>();
+  private final Map<NodeId, Double> initialCores = new HashMap<>();
+  private final Map<SiteId, Double> gatewayCores = new HashMap<>();
   private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
 
   NodeLoads(ClusterState cluster, List<GroupWorkload> groups, SitePressure pressure) {
@@ -102,9 +104,13 @@ final class NodeLoads {
     groups.stream()
         .flatMap(group -> group.traffic().demands().stream())
         .forEach(
-            demand ->
-                requestsByOrigin.merge(
-                    demand.origin(), demand.getRequestsPerSecond(), Double::sum));
+            demand -> {
+              requestsByOrigin.merge(demand.origin(), demand.getRequestsPerSecond(), Double::sum);
+              gatewayCores.merge(
+                  demand.origin(),
+                  new PlacementCosts(cluster.costModel()).estimateGatewayCores(demand),
+                  Double::sum);
+            });
     double surgeRequests = cluster.policy().surgeShare() * sumRequests();
     for (GroupWorkload group : groups) {
       GroupState state = group.state();
@@ -149,6 +155,7 @@ final class NodeLoads {
         getNodeLoad(nodes.getFirst()).otherCores += AGENT_CORES_PER_NODE * nodes.size();
       }
     }
+    nodeLoads.forEach((node, load) -> initialCores.put(node, load.cores));
   }
 
   private double computeSurgeFactor(SiteId site, double surgeRequests) {
@@ -180,6 +187,11 @@ final class NodeLoads {
   /** Adds this round's measured and modelled loads to the sites' pressure. */
   void updatePressure(double elapsedSeconds) {
     pressure.recordUtilization(cluster, elapsedSeconds);
+    for (GroupState group : cluster.groups()) {
+      if (!cluster.getPlannedAssignment(group).leader().equals(group.assignment().leader())) {
+        pressure.recordLeaderMove(cluster.topology().getSiteOf(group.assignment().leader()));
+      }
+    }
     cluster
         .topology()
         .getNodeIds()
@@ -264,9 +276,40 @@ final class NodeLoads {
         + (pressure.isOutlier(node) && cluster.getResources(node).isSaturated() ? 1 : 0);
   }
 
+  /**
+   * Returns the measured utilization of {@code node} after this round's moves. Their modelled cores
+   * are scaled by the ratio of measured to modelled work in its site.
+   */
+  double predictUtilization(NodeId node) {
+    SiteId site = cluster.topology().getSiteOf(node);
+    double measuredCores = 0;
+    double modelledCores = gatewayCores.getOrDefault(site, 0.0);
+    for (NodeId other : cluster.listResponsiveNodes(site)) {
+      measuredCores +=
+          cluster.getResources(other).movableUtilization()
+              * cluster.getResources(other).coreCount();
+      modelledCores += initialCores.getOrDefault(other, 0.0);
+    }
+    double addedCores = getNodeLoad(node).cores - initialCores.getOrDefault(node, 0.0);
+    NodeResources resources = cluster.getResources(node);
+    return resources.movableUtilization()
+        + (modelledCores > 0
+            ? addedCores * measuredCores / modelledCores / resources.coreCount()
+            : 0);
+  }
+
+  /**
+   * Returns whether requests have saturated {@code node}, the leader of most of its site's load.
+   */
+  boolean isSaturatedLeader(NodeId node) {
+    return pressure.hasSaturatedLeader(cluster.topology().getSiteOf(node))
+        && cluster.getResources(node).isSaturatedByMovableWork();
+  }
+
   /** Returns whether clients are waiting for {@code node}. */
   boolean isOverloaded(NodeId node) {
     return getPresentLoad(node) > 1
+        || (isSaturatedLeader(node) && cluster.isOneLeaderEnough(node))
         || (cluster.getResources(node).isSaturated()
             && (pressure.isOutlier(node)
                 || pressure.hasBottleneck(cluster.topology().getSiteOf(node))));

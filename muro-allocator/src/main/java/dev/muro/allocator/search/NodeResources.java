@@ -28,7 +28,7 @@ public record NodeResources(
   /** Utilization counts as a peak at a site with this multiple of the sites' mean request rate. */
   public static final double PEAK_RATE_FACTOR = 1.3;
 
-  private static final double SATURATED_UTILIZATION = 0.75;
+  static final double SATURATED_UTILIZATION = 0.75;
 
   /** Creates the resources of a node that shares no file system. */
   public NodeResources(

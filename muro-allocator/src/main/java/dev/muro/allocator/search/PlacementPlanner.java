@@ -397,6 +397,7 @@ final class PlacementPlanner {
             || !round.isRewriting(state)
             || !isHealthy()
             || current.copies().containsAll(option.target().copies()))
+        && !(isHealthy() && history.hasLostWith(option.target(), nowSeconds))
         && !isPostponedBySaturation(option.target())
         && !isPostponedByRestart(option.target());
   }

@@ -1,8 +1,10 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.catalog.Family;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
+import dev.muro.replica.GroupDescriptor;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -28,9 +30,56 @@ final class ReliefPlanner {
   }
 
   void planHandovers() {
-    round.topology.getSites().stream()
-        .filter(site -> round.histories.pressure.getPeakUtilization(site) > MIN_UTILIZATION)
-        .forEach(this::relieveSite);
+    round.topology.getSites().stream().filter(this::isNearSaturation).forEach(this::relieveSite);
+    round.cluster.groups().stream()
+        .filter(group -> group.id().equals(GroupDescriptor.SYSTEM_GROUP))
+        .filter(group -> round.isMovable(group) && !round.histories.hasRecentFailover())
+        .forEach(this::handOverAllocator);
+  }
+
+  /**
+   * The system group's leader runs the allocator. It leaves a site near saturation, and before an
+   * announced peak also that site's standby. Without such notice, a successor's cold code would
+   * cost more than the standby gains.
+   */
+  private void handOverAllocator(GroupState group) {
+    Set<SiteId> busySites = new HashSet<>();
+    round.topology.getSites().stream().filter(this::isNearSaturation).forEach(busySites::add);
+    Set<SiteId> standbySites = new HashSet<>();
+    for (AllocatorPolicy.Peak peak :
+        round.cluster.policy().listImminentPeaks(round.cluster.wallNanos())) {
+      busySites.add(peak.site());
+      Optional.ofNullable(round.cluster.findStandbySite(peak.site())).ifPresent(standbySites::add);
+    }
+    Assignment current = group.assignment();
+    SiteId site = round.topology.getSiteOf(current.leader());
+    if (!busySites.contains(site) && !standbySites.contains(site)) {
+      return;
+    }
+    busySites.forEach(
+        busy ->
+            Optional.ofNullable(round.cluster.findStandbySite(busy)).ifPresent(standbySites::add));
+    current.voters().stream()
+        .filter(
+            node -> round.topology.isActive(node) && !round.cluster.suspectNodes().contains(node))
+        .filter(
+            node ->
+                !busySites.contains(round.topology.getSiteOf(node))
+                    && !standbySites.contains(round.topology.getSiteOf(node)))
+        .filter(node -> !round.cluster.getResources(node).isSaturated())
+        .min(Comparator.comparingDouble(node -> round.cluster.getResources(node).utilization()))
+        .ifPresent(
+            node ->
+                round.reassignGroup(
+                    group,
+                    new Assignment(node, current.voters(), current.readLeaseHolders()),
+                    Decision.Kind.LEADER,
+                    "run the allocator apart from a peak and its standby",
+                    0));
+  }
+
+  private boolean isNearSaturation(SiteId site) {
+    return round.histories.pressure.getPeakUtilization(site) > MIN_UTILIZATION;
   }
 
   private void relieveSite(SiteId site) {
@@ -81,7 +130,7 @@ final class ReliefPlanner {
     Placement current = state.assignment().toPlacement(round.topology);
     Placement target =
         current.copies().stream()
-            .filter(site -> round.histories.pressure.getPeakUtilization(site) <= MIN_UTILIZATION)
+            .filter(site -> !isNearSaturation(site))
             .map(
                 site ->
                     new Placement(

@@ -53,9 +53,16 @@ final class RoundContext {
     this.times = times;
     this.margins = margins;
     this.profiledSites = workload.profiles().keySet();
-    this.groups =
-        histories.sparseSamples.addEarlierSamples(
-            GroupWorkload.attributeWorkload(cluster, workload), times);
+    List<GroupWorkload> sampled = GroupWorkload.attributeWorkload(cluster, workload);
+    this.groups = histories.sparseSamples.addEarlierSamples(sampled, times);
+    histories.cpuCurves.addRound(
+        cluster,
+        NodeWork.sumCores(
+            cluster,
+            cluster.policy().listImminentPeaks(cluster.wallNanos()).isEmpty()
+                ? sampled
+                : GroupWorkload.attributeMeasuredWorkload(cluster, workload)),
+        times.elapsedSeconds());
     this.loads =
         new NodeLoads(
             cluster,

@@ -42,6 +42,7 @@ final class SitePressure {
     private double peakUtilization;
     private boolean isAtPeak;
     private double bottleneckSeconds;
+    private double saturatedLeaderSeconds;
     private double secondsSinceBalancing = Double.POSITIVE_INFINITY;
     private double excessLoadSeconds;
     private double secondsSinceSpreading = Double.POSITIVE_INFINITY;
@@ -98,6 +99,10 @@ final class SitePressure {
             && cluster.listResponsiveNodes(id).stream()
                 .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
     Site site = getSite(id);
+    site.saturatedLeaderSeconds =
+        hasClients && cluster.getResources(leader).isSaturatedByMovableWork()
+            ? site.saturatedLeaderSeconds + elapsedSeconds
+            : 0;
     site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + elapsedSeconds : 0;
     if (hasBottleneck(id)) {
       requireSpreading(id);
@@ -163,6 +168,16 @@ final class SitePressure {
   /** Returns whether {@code node} has recently been much busier than its leaders explain. */
   boolean isOutlier(NodeId node) {
     return remainingOutlierSeconds.containsKey(node);
+  }
+
+  /** Records that a leader of {@code id} is moving, so that its nodes' utilization is outdated. */
+  void recordLeaderMove(SiteId id) {
+    getSite(id).saturatedLeaderSeconds = 0;
+  }
+
+  /** Returns whether the busiest leader of {@code id} has been saturated under its present load. */
+  boolean hasSaturatedLeader(SiteId id) {
+    return getSite(id).saturatedLeaderSeconds >= BOTTLENECK_CONFIRMATION_SECONDS;
   }
 
   boolean hasBottleneck(SiteId id) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,7 @@ public final class WorkloadSampler implements WorkloadObserver {
 
   private final int targetCount;
   private final RandomGenerator random;
+  private final LongSupplier nowNanos;
   private final SampleReservoir reservoir;
   private final AtomicLong operationCount = new AtomicLong();
   private volatile long previousOperationCount;
@@ -48,7 +50,8 @@ public final class WorkloadSampler implements WorkloadObserver {
   private volatile long intervalSeed;
 
   /** Creates a sampler that yields about {@code targetCount} samples per {@link #drain}. */
-  public WorkloadSampler(int targetCount, RandomGenerator random) {
+  public WorkloadSampler(int targetCount, RandomGenerator random, LongSupplier nowNanos) {
+    this.nowNanos = nowNanos;
     this.targetCount = targetCount;
     this.random = random;
     this.reservoir = new SampleReservoir(targetCount, random);
@@ -66,13 +69,22 @@ public final class WorkloadSampler implements WorkloadObserver {
   }
 
   @Override
+  public long getMonotonicNanos() {
+    return nowNanos.getAsLong();
+  }
+
+  @Override
   public void recordSample(WorkloadSample sample) {
     if (sample.analytic()) {
       return;
     }
     List<KeyAccess> accesses = isBulk(sample) ? listBulkWrites(sample) : listAccesses(sample);
     if (!accesses.isEmpty()) {
-      reservoir.add(new OperationSample(sample.weight(), accesses));
+      int latencyMicros =
+          sample.durationNanos() < 0
+              ? 0
+              : Math.clamp(sample.durationNanos() / 1000, 1, Integer.MAX_VALUE);
+      reservoir.add(new OperationSample(sample.weight(), accesses, latencyMicros));
     }
   }
 

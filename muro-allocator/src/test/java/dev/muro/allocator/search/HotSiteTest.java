@@ -2,6 +2,7 @@ package dev.muro.allocator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.Bytes;
@@ -76,6 +77,43 @@ class HotSiteTest extends SyntheticClusterTestBase {
     cluster.run(60, isPayday ? createPaydayLoad(PEAK_RATE, 3) : createEvenLoad(PEAK_RATE));
 
     assertThat(listRegionLeaders(3)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void saturatedLeaderBesideAHalfBusyMirrorGivesUpOnlyASecondGroup(boolean hasTwoGroups) {
+    loadThroughTheSites();
+    if (hasTwoGroups) {
+      cluster.splitOff(
+          Families.toSpans(
+              SyntheticBank.FAMILIES.getFirst(), KeyCodec.encode(3L, 2_000L), KeyCodec.encode(4L)));
+    }
+    NodeId leader = listRegionLeaders(3).getFirst();
+    List<Source> payday = removeIndexReads(createPaydayLoad(PEAK_RATE, 3));
+    cluster.setUtilization(3, 0.51);
+    cluster.resources.put(leader, new NodeResources(2, 1L << 40, 0.98));
+
+    for (int second = 0; second < 60 && listRegionLeaders(3).size() == 1; second++) {
+      cluster.run(1, payday);
+    }
+    cluster.setUtilization(3, 0.76);
+
+    assertThat(listRegionLeaders(3)).hasSize(hasTwoGroups ? 2 : 1);
+    assertThat(cluster.run(60, payday)).allMatch(move -> move.copiedBytes() == 0);
+  }
+
+  @Test
+  void allocatorLeavesTheStandbyOfAnAnnouncedPeak() {
+    cluster.addSystemGroup();
+    convergeUnderEvenLoad();
+    assertThat(findNearestSite(2)).isEqualTo(cluster.getPlacement(Bytes.EMPTY).leader().value());
+
+    cluster.policy =
+        cluster.policy.withPeak(new AllocatorPolicy.Peak(new SiteId(2), 5_000, 0, 1), 0);
+    cluster.run(10, createEvenLoad(OPERATIONS_PER_SECOND));
+
+    assertThat(cluster.getPlacement(Bytes.EMPTY).leader().value()).isNotIn(2, findNearestSite(2));
+    assertThat(cluster.run(60, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
   }
 
   @Test

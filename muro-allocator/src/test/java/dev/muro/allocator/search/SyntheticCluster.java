@@ -303,7 +303,7 @@ final class SyntheticCluster {
     double weight = Math.max(1, siteRate / siteBudget);
     int sampleCount = (int) (seconds * source.operationsPerSecond() / weight + random.nextDouble());
     return IntStream.range(0, sampleCount)
-        .mapToObj(_ -> new OperationSample(weight, source.generator().get().accesses()))
+        .mapToObj(_ -> source.generator().get().multiplyWeight(weight))
         .toList();
   }
 
@@ -413,6 +413,14 @@ final class SyntheticCluster {
         Set.of(),
         copyGains,
         0);
+  }
+
+  Map<Decision, MoveLatency> getMoveLatencies() {
+    return search.getMoveLatencies();
+  }
+
+  CpuCurves getCpuCurves() {
+    return search.getCpuCurves();
   }
 
   Workload getWorkload() {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class WorkloadSamplerTest {
   private static final Bytes KEY = StorageKeys.createKey(300, KeyCodec.encode(1L));
 
-  private final WorkloadSampler sampler = new WorkloadSampler(100, new Random(1));
+  private final WorkloadSampler sampler = new WorkloadSampler(100, new Random(1), () -> 0);
 
   @Test
   void weightsSumToTheOperationCountWhileSamplesStayBounded() {

@@ -7,12 +7,15 @@ import static dev.muro.types.SqlType.TEXT;
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.StoredRelation;
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.allocator.search.LayoutProposal;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.common.SqlState;
 import dev.muro.cost.Cost;
 import dev.muro.cost.Objective;
 import dev.muro.cost.Placement;
@@ -51,6 +54,13 @@ final class DryRunProcedures {
             .addColumn("replica_sites", TEXT)
             .addColumn("read_lease_sites", TEXT)
             .addColumn("is_changed", SqlType.BOOLEAN),
+        new ProcedureDefinition("plan_capacity", this::planCapacity)
+            .addParameter("site", TEXT)
+            .addParameter("operations_per_second", FLOAT8)
+            .addOptionalParameter("lost_site", TEXT)
+            .addColumn("node_name", TEXT)
+            .addColumn("predicted_utilization", FLOAT8)
+            .addColumn("fits", SqlType.BOOLEAN),
         new ProcedureDefinition("show_trade_off", this::showTradeOff)
             .addColumn("alpha", FLOAT8)
             .addColumn("cost_cores", FLOAT8)
@@ -86,6 +96,43 @@ final class DryRunProcedures {
       }
     }
     return rows;
+  }
+
+  private List<@Nullable Object[]> planCapacity(Arguments arguments) {
+    String siteName = arguments.getValue("site", String.class);
+    double rate = arguments.getValue("operations_per_second", Double.class);
+    SiteId lostSite =
+        arguments
+            .findValue("lost_site", String.class)
+            .map(name -> SystemProcedures.resolveSite(topology, name))
+            .orElse(null);
+    if (!(rate >= 0 && Double.isFinite(rate))) {
+      throw SystemProcedures.createInvalidArgument(
+          "operations_per_second=" + rate + " must be finite and not negative");
+    }
+    if (lostSite != null && topology.getSites().size() < 3) {
+      throw SystemProcedures.createInvalidArgument(
+          "lost_site needs at least 3 sites, since fewer keep no majority without one");
+    }
+    List<CapacityPlan.NodeUtilization> nodes =
+        arguments.await(
+            control.planCapacity(
+                new CapacityPlan.Scenario(
+                    SystemProcedures.resolveSite(topology, siteName), rate, lostSite)));
+    if (nodes.isEmpty()) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "site \""
+              + siteName
+              + "\" has had no requests in the last minute, so its mix is unknown");
+    }
+    return nodes.stream()
+        .<@Nullable Object[]>map(
+            node ->
+                new Object[] {
+                  topology.getNode(node.node()).name(), node.utilization(), node.fits()
+                })
+        .toList();
   }
 
   /** The first row, without an alpha, is the present layout. */

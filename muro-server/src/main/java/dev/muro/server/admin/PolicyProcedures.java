@@ -23,6 +23,7 @@ import dev.muro.types.format.TextFormat;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -66,7 +67,7 @@ final class PolicyProcedures {
         defineChange("set_commit_limit", this::setCommitLimit)
             .addParameter("table_name", TEXT)
             .addParameter("max_ms", FLOAT8),
-        defineChange("announce_peak", this::announcePeak)
+        ProcedureDefinition.ofCommand("announce_peak", this::announcePeak)
             .addParameter("site", TEXT)
             .addParameter("operations_per_second", FLOAT8)
             .addParameter("starts_at", TIMESTAMPTZ)
@@ -145,7 +146,7 @@ final class PolicyProcedures {
     return policy -> policy.withCommitLimit(name, maxMillis / 1e3);
   }
 
-  private UnaryOperator<AllocatorPolicy> announcePeak(Arguments arguments) {
+  private void announcePeak(Arguments arguments) {
     SiteId site = SystemProcedures.resolveSite(topology, arguments.getValue("site", String.class));
     double rate = arguments.getValue("operations_per_second", Double.class);
     Instant start = arguments.getValue("starts_at", Instant.class);
@@ -160,7 +161,12 @@ final class PolicyProcedures {
     }
     AllocatorPolicy.Peak peak =
         new AllocatorPolicy.Peak(site, rate, toEpochNanos(start), toEpochNanos(end));
-    return policy -> policy.withPeak(peak, control.getWallNanos());
+    // After the change, a cancellation could no longer report that nothing was applied.
+    Optional<String> warning =
+        rate > 0 ? arguments.await(control.checkPeak(peak)) : Optional.empty();
+    arguments.awaitChange(
+        control.updatePolicy(policy -> policy.withPeak(peak, control.getWallNanos())));
+    warning.ifPresent(message -> arguments.context().reportNotice("01000", message));
   }
 
   private static long toEpochNanos(Instant instant) {

@@ -112,6 +112,13 @@ public record ClusterOverview(
         load, groupCount, unavailableGroupCount, sites, links, List.of(), problems);
   }
 
+  /** Returns this overview with a problem that is not critical for each of {@code messages}. */
+  ClusterOverview addWarnings(List<String> messages) {
+    List<Problem> all = new ArrayList<>(problems);
+    messages.forEach(message -> all.add(new Problem(false, null, null, message)));
+    return new ClusterOverview(load, groupCount, unavailableGroupCount, sites, links, nodes, all);
+  }
+
   private static Site summarizeSite(String name, int nodeCount, SiteReport report) {
     List<SiteReport.Node> nodes = report.nodes();
     return new Site(

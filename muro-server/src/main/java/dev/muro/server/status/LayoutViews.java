@@ -70,7 +70,15 @@ final class LayoutViews {
             TEXT,
             move -> move.subject() == null ? null : move.subject().relationNames())
         .addColumn(
-            "row_ranges", TEXT, move -> move.subject() == null ? null : move.subject().rowRanges());
+            "row_ranges", TEXT, move -> move.subject() == null ? null : move.subject().rowRanges())
+        .addColumn(
+            "latency_before_ms",
+            FLOAT8,
+            move -> move.latency() == null ? null : move.latency().beforeMillis())
+        .addColumn(
+            "latency_after_ms",
+            FLOAT8,
+            move -> move.latency() == null ? null : move.latency().afterMillis());
   }
 
   /** Defines the views of the allocator's policy. */

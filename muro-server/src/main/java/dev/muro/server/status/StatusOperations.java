@@ -1,12 +1,18 @@
 package dev.muro.server.status;
 
+import dev.muro.allocator.AllocatorControl;
 import dev.muro.common.Codec;
+import dev.muro.common.Futures;
 import dev.muro.net.operator.Operation;
 import dev.muro.net.operator.OperatorService;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The operations with which the CLI reads a node's {@link AdminService}. */
 public final class StatusOperations {
+  private static final int PEAK_CHECK_TIMEOUT_SECONDS = 3;
+
   public record Request() {}
 
   /** An unfinished job. */
@@ -25,8 +31,19 @@ public final class StatusOperations {
 
   private StatusOperations() {}
 
-  public static void registerOperations(OperatorService operators, AdminService admin) {
-    operators.register(FETCH_OVERVIEW, _ -> admin.fetchOverview().omitNodes());
+  public static void registerOperations(
+      OperatorService operators, AdminService admin, AllocatorControl allocator) {
+    operators.register(
+        FETCH_OVERVIEW,
+        _ -> {
+          // Without the system group, the overview itself is what the operator needs.
+          CompletableFuture<List<String>> warnings =
+              allocator
+                  .checkAnnouncedPeaks()
+                  .exceptionally(_ -> List.of())
+                  .completeOnTimeout(List.of(), PEAK_CHECK_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          return admin.fetchOverview().omitNodes().addWarnings(Futures.await(warnings));
+        });
     operators.register(
         LIST_JOBS,
         _ ->

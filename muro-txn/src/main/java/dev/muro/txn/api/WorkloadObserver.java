@@ -27,4 +27,9 @@ public interface WorkloadObserver {
    * transaction commits.
    */
   void recordSample(WorkloadSample sample);
+
+  /** Returns the time by which samples measure their duration. Called on any thread. */
+  default long getMonotonicNanos() {
+    return 0;
+  }
 }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param writtenBytes the size of all written keys and values
  * @param readOnly true for a snapshot, which a read lease could serve
  * @param analytic true for a fixed, stale or remote-task snapshot, which any copy can serve
+ * @param durationNanos from the first request to the last read or the commit; negative if unknown
  */
 public record WorkloadSample(
     double weight,
@@ -20,7 +21,18 @@ public record WorkloadSample(
     List<Bytes> writtenKeys,
     long writtenBytes,
     boolean readOnly,
-    boolean analytic) {
+    boolean analytic,
+    long durationNanos) {
+  /** Creates a sample of unknown duration. */
+  public WorkloadSample(
+      double weight,
+      List<ReadRound> readRounds,
+      List<Bytes> writtenKeys,
+      long writtenBytes,
+      boolean readOnly,
+      boolean analytic) {
+    this(weight, readRounds, writtenKeys, writtenBytes, readOnly, analytic, -1);
+  }
 
   /** One parallel round of reads: the keys, the scanned spans, and the size of the results. */
   public record ReadRound(List<Bytes> keys, List<Span> spans, long resultBytes) {}

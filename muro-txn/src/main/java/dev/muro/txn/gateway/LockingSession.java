@@ -543,6 +543,8 @@ final class LockingSession {
             round.requests(),
             coveringSpans);
     long sentNanos = gateway.node().getMonotonicNanos();
+    // A sample's duration begins with its recorder.
+    var _ = getRecorder();
     if (request.mode().isExplicit()) {
       deadlocks.setDeadlockListener(this::handleDeadlock);
     }

@@ -23,12 +23,15 @@ final class SampleRecorder {
   private final WorkloadObserver observer;
   private final boolean analytic;
   private final double weight;
+  private final long startNanos;
   private final List<WorkloadSample.ReadRound> rounds = new ArrayList<>(0);
+  private long lastRoundNanos;
 
   SampleRecorder(WorkloadObserver observer, boolean analytic) {
     this.observer = observer;
     this.analytic = analytic;
     weight = observer.drawSampleWeight(analytic);
+    startNanos = isSampled() ? observer.getMonotonicNanos() : 0;
   }
 
   boolean isSampled() {
@@ -54,6 +57,7 @@ final class SampleRecorder {
       }
     }
     rounds.add(new WorkloadSample.ReadRound(keys, spans, byteCount));
+    lastRoundNanos = observer.getMonotonicNanos();
   }
 
   /** Records the presence checks of unwritten keys as reads, since a read lease can serve them. */
@@ -88,8 +92,11 @@ final class SampleRecorder {
     }
     List<Bytes> keys = thinEvenly(writes).stream().map(Write::key).toList();
     long byteCount = SortedWrites.computeSizeBytes(writes);
+    long durationNanos =
+        (writes.isEmpty() ? lastRoundNanos : observer.getMonotonicNanos()) - startNanos;
     observer.recordSample(
-        new WorkloadSample(weight, List.copyOf(rounds), keys, byteCount, readOnly, analytic));
+        new WorkloadSample(
+            weight, List.copyOf(rounds), keys, byteCount, readOnly, analytic, durationNanos));
   }
 
   private static <T> List<T> thinEvenly(List<T> elements) {

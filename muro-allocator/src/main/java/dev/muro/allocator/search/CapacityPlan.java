@@ -1,0 +1,120 @@
+package dev.muro.allocator.search;
+
+import dev.muro.allocator.workload.Workload;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.cost.Demand;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Predicts the nodes' utilization if one site's present mix had another rate: a dry run. */
+public final class CapacityPlan {
+  /** A node with a smaller share of the busiest node's work for the site is not listed. */
+  private static final double MIN_LISTED_SHARE = 0.05;
+
+  /** The question: {@code site} at {@code operationsPerSecond}, without {@code lostSite}. */
+  public record Scenario(SiteId site, double operationsPerSecond, @Nullable SiteId lostSite) {}
+
+  /** The predicted share of the cores of {@code node}. Above 1, requests are refused. */
+  public record NodeUtilization(NodeId node, double utilization) {
+    public boolean fits() {
+      return utilization < 1;
+    }
+  }
+
+  private final ClusterState cluster;
+  private final Scenario scenario;
+  private final List<GroupWorkload> groups;
+
+  /** Where the clients of the lost site reconnect. */
+  private final @Nullable SiteId standby;
+
+  private CapacityPlan(ClusterState cluster, Workload workload, Scenario scenario) {
+    this.cluster = cluster;
+    this.scenario = scenario;
+    this.groups = GroupWorkload.attributeMeasuredWorkload(cluster, workload);
+    this.standby =
+        scenario.lostSite() == null ? null : cluster.findStandbySite(scenario.lostSite());
+  }
+
+  /**
+   * Returns the nodes that would carry the site's requests, the busiest first. Empty if the site
+   * has no traffic whose mix could be scaled.
+   */
+  public static List<NodeUtilization> predictUtilization(
+      ClusterState cluster, Workload workload, CpuCurves curves, Scenario scenario) {
+    double presentRate = workload.computeOperationsPerSecond(scenario.site()::equals);
+    if (presentRate == 0) {
+      return List.of();
+    }
+    CapacityPlan plan = new CapacityPlan(cluster, workload, scenario);
+    Map<NodeId, Double> siteCores = plan.sumCores(1, 0);
+    double minListedCores =
+        MIN_LISTED_SHARE * siteCores.values().stream().max(Double::compare).orElse(0.0);
+    double exponent = curves.fitExponent();
+    return plan.sumCores(scenario.operationsPerSecond() / presentRate, 1).entrySet().stream()
+        .filter(entry -> siteCores.getOrDefault(entry.getKey(), 0.0) > minListedCores)
+        .map(
+            entry ->
+                new NodeUtilization(
+                    entry.getKey(),
+                    curves
+                        .getCurve(
+                            entry.getKey(),
+                            cluster.getResources(entry.getKey()).coreCount(),
+                            exponent)
+                        .applyAsDouble(entry.getValue())))
+        .sorted(Comparator.comparingDouble(NodeUtilization::utilization).reversed())
+        .toList();
+  }
+
+  /** Returns the work if the site's requests and all others are multiplied by these factors. */
+  private Map<NodeId, Double> sumCores(double siteFactor, double otherFactor) {
+    NodeWork work = new NodeWork(cluster);
+    for (GroupWorkload group : groups) {
+      List<Demand> demands =
+          group.traffic().demands().stream()
+              .map(
+                  demand ->
+                      demand.scaleTo(
+                          findServingSite(demand.origin()),
+                          demand.origin().equals(scenario.site()) ? siteFactor : otherFactor))
+              .toList();
+      findSurvivors(group.state().assignment())
+          .ifPresent(
+              nodes ->
+                  work.addGroup(
+                      nodes,
+                      new Traffic(demands, List.of(), 0, group.traffic().conflictFraction())));
+    }
+    return work.getCoresByNode();
+  }
+
+  private SiteId findServingSite(SiteId origin) {
+    return standby != null && origin.equals(scenario.lostSite()) ? standby : origin;
+  }
+
+  /** A lost leader is succeeded by the copy that is nearest to the displaced clients. */
+  private Optional<Assignment> findSurvivors(Assignment assignment) {
+    ClusterTopology topology = cluster.topology();
+    List<NodeId> voters =
+        assignment.voters().stream()
+            .filter(node -> !topology.getSiteOf(node).equals(scenario.lostSite()))
+            .toList();
+    SiteId clientSite = findServingSite(topology.getSiteOf(assignment.leader()));
+    return voters.stream()
+        .min(
+            Comparator.comparing((NodeId node) -> !node.equals(assignment.leader()))
+                .thenComparingDouble(
+                    node ->
+                        cluster
+                            .costModel()
+                            .network()
+                            .getRoundTripSeconds(clientSite, topology.getSiteOf(node))))
+        .map(leader -> new Assignment(leader, voters, assignment.readLeaseHolders()));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.muro.allocator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.search.CapacityPlan.NodeUtilization;
+import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.common.SiteId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Predictions for nodes of different speeds, whose utilization is a power of their work. */
+class CapacityPlanTest extends SyntheticClusterTestBase {
+  private static final SiteId HOT_SITE = new SiteId(3);
+  private static final double EXPONENT = 0.8;
+
+  @BeforeEach
+  void measureTwoLoads() {
+    cluster.policy = cluster.policy.withSurgeShare(0);
+    convergeUnderEvenLoad();
+    cluster.policy = cluster.policy.withPaused(true);
+    runMeasured(60, createEvenLoad(OPERATIONS_PER_SECOND));
+    runMeasured(60, createEvenLoad(3 * OPERATIONS_PER_SECOND));
+  }
+
+  @Test
+  void predictionMatchesTheUtilizationAtAHigherRate() {
+    // An announced peak must not change the measurements.
+    cluster.policy = cluster.policy.withPeak(new AllocatorPolicy.Peak(HOT_SITE, 90_000, 0, 1), 0);
+    NodeUtilization busiest = predictUtilization(12_000, null).getFirst();
+
+    List<Source> peak = new ArrayList<>(createEvenLoad(3 * OPERATIONS_PER_SECOND));
+    peak.set(3, createTellers(3, 3, 12_000));
+    runMeasured(20, peak);
+    double meanUtilization = 0;
+    for (int round = 0; round < 20; round++) {
+      runMeasured(2, peak);
+      meanUtilization += cluster.resources.get(busiest.node()).utilization() / 20;
+    }
+
+    assertThat(busiest.node()).isEqualTo(listRegionLeaders(3).getFirst());
+    assertThat(busiest.fits()).isTrue();
+    assertThat(busiest.utilization()).isCloseTo(meanUtilization, withinPercentage(10));
+    assertThat(predictUtilization(200_000, null).getFirst().fits()).isFalse();
+  }
+
+  @Test
+  void standbyCarriesTheClientsOfALostSiteBesideItsOwn() {
+    List<NodeUtilization> nodes = predictUtilization(12_000, HOT_SITE);
+    SiteId standby = new SiteId(findNearestSite(3));
+
+    assertThat(nodes)
+        .extracting(NodeUtilization::node)
+        .containsAll(cluster.topology.getNodesOf(standby))
+        .doesNotContainAnyElementsOf(cluster.topology.getNodesOf(HOT_SITE));
+    assertThat(cluster.topology.getSiteOf(nodes.getFirst().node())).isEqualTo(standby);
+    assertThat(nodes.getFirst().utilization())
+        .isGreaterThan(predictUtilization(0, HOT_SITE).getFirst().utilization());
+  }
+
+  private List<NodeUtilization> predictUtilization(double rate, @Nullable SiteId lostSite) {
+    return CapacityPlan.predictUtilization(
+        cluster.describeCluster(),
+        cluster.getWorkload(),
+        cluster.getCpuCurves(),
+        new CapacityPlan.Scenario(HOT_SITE, rate, lostSite));
+  }
+
+  private void runMeasured(int seconds, List<Source> sources) {
+    for (int second = 0; second < seconds; second += 2) {
+      ClusterState state = cluster.describeCluster();
+      NodeWork.sumCores(
+              state, GroupWorkload.attributeMeasuredWorkload(state, cluster.getWorkload()))
+          .forEach(
+              (node, cores) -> {
+                double slowdown = 1 + 0.1 * (node.value() % 4);
+                cluster.resources.put(
+                    node, new NodeResources(2, 1L << 40, slowdown * Math.pow(cores, EXPONENT)));
+              });
+      cluster.run(2, sources);
+    }
+  }
+}
