@@ -273,6 +273,11 @@ public record Catalog(
     List<String> truncated = new ArrayList<>(names);
     Catalog result = this;
     for (int position = 0; position < truncated.size(); position++) {
+      TablePartition partition = TablePartition.find(result, truncated.get(position)).orElse(null);
+      if (partition != null) {
+        result = Partitions.truncatePartition(result, partition);
+        continue;
+      }
       TableDescriptor table = result.getIdleTable(truncated.get(position));
       for (TableDescriptor source : result.tables.values()) {
         if (truncated.contains(source.name())

@@ -71,7 +71,7 @@ public final class ConstraintViolationException extends MuroException {
   /** Returns the constraint's name without its table's schema. */
   public @Nullable String getConstraintName() {
     String schema = StoredNames.split(tableName, _ -> true).schema();
-    return getSqlState() == SqlState.NOT_NULL_VIOLATION
+    return getSqlState() == SqlState.NOT_NULL_VIOLATION || objectName.isEmpty()
         ? null
         : StoredNames.split(objectName, prefix -> prefix.equals(schema)).name();
   }

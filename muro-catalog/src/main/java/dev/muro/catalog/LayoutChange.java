@@ -51,7 +51,8 @@ public sealed interface LayoutChange {
       List<List<Integer>> columnGroups,
       int sliceColumn,
       List<Bytes> sliceBounds,
-      @AddedField Map<Bytes, SliceState> sliceStates)
+      @AddedField Map<Bytes, SliceState> sliceStates,
+      @AddedField @Nullable Partitioning partitioning)
       implements LayoutChange {
     /** Creates a change whose slices are not whole. */
     public Fragment(
@@ -59,7 +60,7 @@ public sealed interface LayoutChange {
         List<List<Integer>> columnGroups,
         int sliceColumn,
         List<Bytes> sliceBounds) {
-      this(tableName, columnGroups, sliceColumn, sliceBounds, Map.of());
+      this(tableName, columnGroups, sliceColumn, sliceBounds, Map.of(), null);
     }
 
     /** Returns the change that leaves {@code table} as it is. */
@@ -76,11 +77,17 @@ public sealed interface LayoutChange {
           layout.columnGroups().stream().skip(1).toList(),
           layout.sliceColumn(),
           layout.slices().stream().skip(1).map(TableLayout.Slice::lowerBound).toList(),
-          states);
+          states,
+          layout.partitioning());
     }
 
     public Fragment withColumnGroups(List<List<Integer>> groups) {
-      return new Fragment(tableName, groups, sliceColumn, sliceBounds, sliceStates);
+      return new Fragment(tableName, groups, sliceColumn, sliceBounds, sliceStates, partitioning);
+    }
+
+    Fragment withPartitioning(Partitioning partitions) {
+      return new Fragment(
+          tableName, columnGroups, sliceColumn, sliceBounds, sliceStates, partitions);
     }
 
     public Fragment withSlices(int column, List<Bytes> bounds) {
@@ -88,7 +95,7 @@ public sealed interface LayoutChange {
       if (column != sliceColumn && !sliceStates.isEmpty()) {
         states = column == TableLayout.UNSLICED ? Map.of() : Map.of(Bytes.EMPTY, SliceState.LISTED);
       }
-      return new Fragment(tableName, columnGroups, column, bounds, states);
+      return new Fragment(tableName, columnGroups, column, bounds, states, partitioning);
     }
 
     /**
@@ -97,7 +104,7 @@ public sealed interface LayoutChange {
     public Fragment withSliceState(Bytes lowerBound, SliceState state) {
       Map<Bytes, SliceState> states = new TreeMap<>(sliceStates);
       states.put(lowerBound, state);
-      return new Fragment(tableName, columnGroups, sliceColumn, sliceBounds, states);
+      return new Fragment(tableName, columnGroups, sliceColumn, sliceBounds, states, partitioning);
     }
 
     /**

@@ -73,15 +73,18 @@ final class LayoutFactory {
             groups,
             change.sliceColumn(),
             List.copyOf(slices),
-            keepsDirectory && table.layout().mayHaveStaleKeys());
+            keepsDirectory && table.layout().mayHaveStaleKeys(),
+            change.partitioning() == null ? table.layout().partitioning() : change.partitioning());
     int id = layout.getKeySpaceId(0, 0);
     if (isSliced) {
       id = keepsDirectory ? table.id() : keySpaceAllocator.getAsInt();
     }
     List<IndexDescriptor> indexes = new ArrayList<>(table.indexes());
     indexes.set(0, table.getClusteredIndex().withKeySpace(id));
-    return new SlicedIndexFactory(table, reusesKeySpaces, keySpaceAllocator)
-        .sliceIndexes(table.withStorage(indexes, layout));
+    TableDescriptor result = table.withStorage(indexes, layout);
+    Partitions.checkLayout(
+        result, table.layout().isSliced() ? table.layout().sliceColumn() : change.sliceColumn());
+    return new SlicedIndexFactory(table, reusesKeySpaces, keySpaceAllocator).sliceIndexes(result);
   }
 
   /**

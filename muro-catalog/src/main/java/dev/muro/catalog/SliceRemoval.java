@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Removes the rows of whole slices by replacing their key spaces. It reads no row. */
 public final class SliceRemoval {
@@ -49,7 +50,9 @@ public final class SliceRemoval {
                       ? "no bound is below it"
                       : "the next lower one is \"" + formatBound(layout, end) + "\""));
     }
-    return clearSlices(catalog, table, new SliceRange(0, end));
+    return layout.partitioning() == null
+        ? clearSlices(catalog, table, new SliceRange(0, end))
+        : clearEachSlice(catalog, tableName, IntStream.range(0, end).boxed().toList());
   }
 
   private static String formatBound(TableLayout layout, int slice) {
@@ -57,8 +60,18 @@ public final class SliceRemoval {
     return TextFormat.format(requireNonNull(value), ZoneOffset.UTC);
   }
 
+  /** Empties the slices at {@code sliceIndexes}, and keeps their bounds. */
+  static Catalog clearEachSlice(Catalog catalog, String tableName, List<Integer> sliceIndexes) {
+    Catalog result = catalog;
+    for (int slice : sliceIndexes) {
+      result =
+          clearSlices(result, result.getIdleTable(tableName), new SliceRange(slice, slice + 1));
+    }
+    return result;
+  }
+
   /** Replaces the slices in {@code range}, at least one, by a single empty slice. */
-  static Catalog clearSlices(Catalog catalog, TableDescriptor table, SliceRange range) {
+  private static Catalog clearSlices(Catalog catalog, TableDescriptor table, SliceRange range) {
     checkRemovable(catalog, table);
     TableLayout layout = table.layout();
     List<TableLayout.Slice> slices = new ArrayList<>(layout.slices());
@@ -66,7 +79,7 @@ public final class SliceRemoval {
     boolean leavesKeys =
         SliceLocator.usesDirectory(table)
             && !removed.stream().allMatch(slice -> requireNonNull(slice.state()).coversAllKeys());
-    TableLayout.Slice empty = createEmptySlice(removed.getFirst(), catalog.nextKeySpaceId());
+    TableLayout.Slice empty = createEmptySlice(table, removed.getFirst(), catalog.nextKeySpaceId());
     removed.clear();
     removed.add(empty);
     return catalog.putTable(
@@ -76,10 +89,12 @@ public final class SliceRemoval {
                 layout.columnGroups(),
                 layout.sliceColumn(),
                 List.copyOf(slices),
-                leavesKeys || layout.mayHaveStaleKeys())));
+                leavesKeys || layout.mayHaveStaleKeys(),
+                layout.partitioning())));
   }
 
-  private static TableLayout.Slice createEmptySlice(TableLayout.Slice model, int firstKeySpaceId) {
+  private static TableLayout.Slice createEmptySlice(
+      TableDescriptor table, TableLayout.Slice model, int firstKeySpaceId) {
     int nextId = firstKeySpaceId;
     List<Integer> keySpaceIds = new ArrayList<>();
     while (keySpaceIds.size() < model.keySpaceIds().size()) {
@@ -93,7 +108,7 @@ public final class SliceRemoval {
         model.lowerBound(),
         List.copyOf(keySpaceIds),
         Collections.unmodifiableMap(indexKeySpaceIds),
-        SliceState.LISTED);
+        table.hasGeneratedKey() ? SliceState.PROBED : SliceState.LISTED);
   }
 
   private static void checkRemovable(Catalog catalog, TableDescriptor table) {

@@ -370,7 +370,11 @@ public record TableDescriptor(
             .toList());
     TableLayout newLayout =
         new TableLayout(
-            List.copyOf(groups), layout.sliceColumn(), layout.slices(), layout.mayHaveStaleKeys());
+            List.copyOf(groups),
+            layout.sliceColumn(),
+            layout.slices(),
+            layout.mayHaveStaleKeys(),
+            layout.partitioning());
     return new TableDescriptor(
         id,
         newName,
@@ -385,7 +389,7 @@ public record TableDescriptor(
         shadow);
   }
 
-  TableDescriptor withShadow(@Nullable Shadow newShadow) {
+  public TableDescriptor withShadow(@Nullable Shadow newShadow) {
     return new TableDescriptor(
         id,
         name,

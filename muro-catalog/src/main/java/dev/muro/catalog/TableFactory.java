@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.SqlType;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -72,7 +74,8 @@ final class TableFactory {
 
   /**
    * Returns {@code table}, which has a generated key, with {@code primaryKey} in new key spaces. It
-   * is unfragmented, so that its clustered index can tell rows with equal keys apart.
+   * is unfragmented unless it is partitioned, so that its clustered index can tell rows with equal
+   * keys apart.
    */
   TableDescriptor addPrimaryKey(
       TableDescriptor table,
@@ -80,7 +83,22 @@ final class TableFactory {
       ToDoubleFunction<TableDescriptor> tableSize) {
     checkNameIsFree(table.name(), primaryKey.name());
     ForeignKey parentKey = chooseParentKey(table.columns(), table.foreignKeys(), tableSize);
-    return rebuildTable(table, primaryKey, parentKey, List.of());
+    TableDescriptor result = rebuildTable(table, primaryKey, parentKey, List.of());
+    if (table.layout().partitioning() == null) {
+      return result;
+    }
+    // The key has the partition column, so rows with equal keys meet in one part.
+    LayoutChange.Fragment old = LayoutChange.Fragment.of(table);
+    return fragmentTable(
+        result,
+        new LayoutChange.Fragment(
+            table.name(),
+            List.of(),
+            old.sliceColumn(),
+            old.sliceBounds(),
+            Map.of(Bytes.EMPTY, SliceState.LISTED),
+            old.partitioning()),
+        true);
   }
 
   /** Returns {@code table} with another path, or with its parent's new one, in new key spaces. */
@@ -161,6 +179,7 @@ final class TableFactory {
 
   /** Gives the indexes that {@code table} has just gained their key spaces in its slices. */
   TableDescriptor sliceNewIndexes(TableDescriptor table) {
+    Partitions.checkLayout(table, table.layout().sliceColumn());
     return table.layout().hasWholeSlices()
         ? new SlicedIndexFactory(table, true, () -> nextKeySpaceId++).sliceIndexes(table)
         : table;

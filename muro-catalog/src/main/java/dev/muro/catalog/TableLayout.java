@@ -28,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * @param sliceColumn the column whose value selects a row's slice, or {@link #UNSLICED}
  * @param slices in ascending order; an unsliced table has one
  * @param mayHaveStaleKeys whether the key directory can have entries of rows in dropped slices
+ * @param partitioning null unless the table was created with PARTITION BY
  */
 public record TableLayout(
     List<List<Integer>> columnGroups,
     int sliceColumn,
     List<Slice> slices,
-    @AddedField boolean mayHaveStaleKeys) {
+    @AddedField boolean mayHaveStaleKeys,
+    @AddedField @Nullable Partitioning partitioning) {
   public static final int UNSLICED = -1;
 
   /** Each part costs every replica group of the table a span, and a scan a request per round. */
@@ -81,7 +83,8 @@ public record TableLayout(
         List.of(IntStream.range(0, columnCount).boxed().toList()),
         UNSLICED,
         List.of(new Slice(Bytes.EMPTY, List.of(keySpaceId), Map.of(), null)),
-        false);
+        false,
+        null);
   }
 
   public boolean isSliced() {
@@ -118,7 +121,8 @@ public record TableLayout(
   }
 
   TableLayout withSlices(List<Slice> newSlices) {
-    return new TableLayout(columnGroups, sliceColumn, List.copyOf(newSlices), mayHaveStaleKeys);
+    return new TableLayout(
+        columnGroups, sliceColumn, List.copyOf(newSlices), mayHaveStaleKeys, partitioning);
   }
 
   /** Returns this layout without the key spaces of other indexes than {@code indexes}. */
@@ -198,5 +202,11 @@ public record TableLayout(
         sliceIndex + 1 < slices.size()
             ? slices.get(sliceIndex + 1).lowerBound()
             : StorageKeys.ALL_SUFFIXES.end());
+  }
+
+  /** Returns false if the table is partitioned, and no partition accepts {@code row}. */
+  public boolean hasPartitionFor(@Nullable Object[] row) {
+    return partitioning == null
+        || partitioning.findOwner(slices.get(findSlice(row)).lowerBound()) != null;
   }
 }

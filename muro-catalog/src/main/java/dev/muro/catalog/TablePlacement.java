@@ -141,7 +141,7 @@ public record TablePlacement(String tableName, int minCopyCount, List<SiteId> al
         : Optional.empty();
   }
 
-  private TablePlacement withTableName(String name) {
+  TablePlacement withTableName(String name) {
     return new TablePlacement(name, minCopyCount, allowedSites);
   }
 }

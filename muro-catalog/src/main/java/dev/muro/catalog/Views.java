@@ -29,7 +29,9 @@ public final class Views {
     ViewDescriptor previous = catalog.views().get(view.name());
     if (!replace) {
       catalog.checkRowTypeNameIsFree(view.name());
-    } else if (previous == null && catalog.containsSettledName(view.name())) {
+    } else if (previous == null
+        ? catalog.containsSettledName(view.name())
+        : TablePartition.find(catalog, view.name()).isPresent()) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + view.name() + "\" is not a view");
     } else if (previous != null) {
       checkReplacement(catalog, previous, view);

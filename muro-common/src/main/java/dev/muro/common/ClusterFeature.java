@@ -7,6 +7,7 @@ package dev.muro.common;
  */
 public enum ClusterFeature {
   WHOLE_SLICES(10, "a table with whole slices"),
+  PARTITIONS(10, "a partitioned table"),
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
   COMMIT_LIMITS(10, "a limit on commits"),
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),

@@ -8,6 +8,7 @@ import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.Partitions;
 import dev.muro.catalog.RetainedTypes;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.RowTypes;
@@ -17,6 +18,7 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
@@ -94,12 +96,16 @@ record CatalogEditor(
             : result;
       }
       case BoundStatement.DropTable drop -> {
+        List<String> names =
+            resolveNames("table", drop.tableNames(), this::findTableOrPartition, drop.ifExists());
         List<TableDescriptor> tables =
-            resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists());
-        List<String> names = tables.stream().map(TableDescriptor::name).toList();
+            names.stream().flatMap(name -> catalog.findTable(name).stream()).toList();
         Catalog result =
             Views.dropDefinitions(
-                RowTypes.dropRoutines(catalog, tables, drop.cascade()),
+                RowTypes.dropRoutines(
+                    Partitions.dropPartitions(catalog, names, drop.cascade()),
+                    tables,
+                    drop.cascade()),
                 Stream.concat(
                         names.stream(),
                         tables.stream()
@@ -119,7 +125,10 @@ record CatalogEditor(
               resolveNames(
                   "view",
                   drop.viewNames(),
-                  name -> Optional.ofNullable(catalog.views().get(name)).map(ViewDescriptor::name),
+                  name ->
+                      Optional.ofNullable(catalog.views().get(name))
+                          .map(ViewDescriptor::name)
+                          .filter(_ -> TablePartition.find(catalog, name).isEmpty()),
                   drop.ifExists()),
               drop.cascade());
       case BoundStatement.DropIndex drop -> {
@@ -131,6 +140,7 @@ record CatalogEditor(
         }
         yield result;
       }
+      case BoundStatement.AddPartition addition -> addition.applyTo(catalog);
       case BoundStatement.Maintenance _ -> catalog;
       case BoundStatement.AlterDomain alter ->
           new DomainDescriptor(alter.domain()).replaceIn(catalog);
@@ -140,6 +150,14 @@ record CatalogEditor(
       case BoundStatement.AlterInSteps _ ->
           throw new IllegalArgumentException("change must be applied step by step");
     };
+  }
+
+  private Optional<String> findTableOrPartition(String name) {
+    return Optional.of(name)
+        .filter(
+            _ ->
+                catalog.findTable(name).isPresent()
+                    || TablePartition.find(catalog, name).isPresent());
   }
 
   private Catalog numberForeignKeys(Catalog result, String tableName) {

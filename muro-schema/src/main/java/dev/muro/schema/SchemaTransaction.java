@@ -250,8 +250,16 @@ public final class SchemaTransaction {
     CatalogLock.checkNotRestoring(original);
     isUndone = false;
     Catalog before = current.catalog();
-    editSchema(
-        new WholeSlices(store.getTopology(), tableSizes).adaptChange(change, before), context);
+    WholeSlices slices = new WholeSlices(store.getTopology(), tableSizes);
+    if (change instanceof BoundStatement.AddPartition addition) {
+      var mover = new PartitionRowMover(addition, transaction, createEvaluation(context));
+      mover.checkDefaultRows(before).ifPresent(bounds -> changeLayout(bounds, context));
+      editSchema(change, context);
+      mover.copyAttachedRows(before, getFencedCatalog());
+    } else {
+      editSchema(slices.adaptChange(change, before), context);
+    }
+    slices.checkPartitionsAllowed(current.catalog());
     if (!current.catalog().equals(before)) {
       setCatalog(
           Ownership.assignNewObjects(

@@ -20,4 +20,12 @@ record WholeSlices(ClusterTopology topology, ToDoubleFunction<TableDescriptor> t
     }
     return change;
   }
+
+  /** Fails if {@code catalog} has a partitioned table that some node could not read. */
+  void checkPartitionsAllowed(Catalog catalog) {
+    if (catalog.tables().values().stream()
+        .anyMatch(table -> table.layout().partitioning() != null)) {
+      topology.requireActive(ClusterFeature.PARTITIONS);
+    }
+  }
 }

@@ -121,7 +121,7 @@ final class FragmentationSearch {
     try {
       catalog = environment.catalog().applyLayoutChange(change);
     } catch (MuroException _) {
-      // The table has its maximum number of parts.
+      // The table has its maximum number of parts, or its partitions need other slices.
       return Optional.empty();
     }
     TableDescriptor changed = catalog.getTable(table.name());

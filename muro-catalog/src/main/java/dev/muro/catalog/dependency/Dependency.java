@@ -97,6 +97,7 @@ public record Dependency(Kind kind, String name) {
         table.checks(),
         table.foreignKeys().stream().map(ForeignKey::name).toList(),
         table.primaryKey(),
+        Optional.ofNullable(table.layout().partitioning()),
         table.indexes().stream()
             .filter(IndexDescriptor::unique)
             .map(

@@ -43,7 +43,8 @@ public enum BaseTable {
   OPERATOR_CLASSES("oid oid, opcname name, opcmethod oid, opcnamespace oid, opcdefault bool"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text"),
-  AGGREGATES("oid oid, aggkind char, aggnumdirectargs int2");
+  AGGREGATES("oid oid, aggkind char, aggnumdirectargs int2"),
+  PARTITIONS("inhrelid oid, inhparent oid");
 
   private final String columns;
 

@@ -14,6 +14,7 @@ import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.Triggers;
 import dev.muro.catalog.UserType;
@@ -117,7 +118,9 @@ final class CatalogRows {
         .tables()
         .values()
         .forEach(table -> addTable(table, referencedTableIds.contains(table.id())));
-    catalog.views().values().forEach(this::addView);
+    catalog.views().values().stream()
+        .filter(view -> TablePartition.find(catalog, view.name()).isEmpty())
+        .forEach(this::addView);
     catalog.listObjects(SequenceDescriptor.class).forEach(this::addSequence);
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
     ExtensionRows.addRows(catalog, this::addRow);
@@ -171,37 +174,45 @@ final class CatalogRows {
     return new TreeMap<>(schemaOids);
   }
 
-  private long getRelationOid(String name) {
+  long getRelationOid(String name) {
     return oids.getRelationOid(name);
   }
 
   private void addTable(TableDescriptor table, boolean isReferenced) {
-    long oid = getRelationOid(table.name());
-    List<IndexDescriptor> indexes =
-        table.indexes().stream()
-            .filter(
-                index ->
-                    Definitions.isPrimaryKey(table, index)
-                        ? !table.hasGeneratedKey()
-                        : index.kind() != IndexDescriptor.Kind.CLUSTERED)
-            .toList();
     // psql looks for foreign keys only in a table with triggers.
+    addRelation(
+        table,
+        PartitionRows.formatKey(table),
+        table.indexes().stream().filter(index -> Definitions.isVisible(table, index)).toList(),
+        isReferenced
+            || !table.foreignKeys().isEmpty()
+            || !Triggers.listTriggers(catalog, table.name()).isEmpty());
+    addForeignKeys(table);
+    new PartitionRows(catalog, this).addRows(table);
+  }
+
+  /** Adds {@code table}. Its {@code definition} is its partition key or partition bound. */
+  void addRelation(
+      TableDescriptor table,
+      @Nullable String definition,
+      List<IndexDescriptor> indexes,
+      boolean hasTriggers) {
+    long oid = getRelationOid(table.name());
+    boolean isPartitioned = table.layout().partitioning() != null;
     addRow(
         BaseTable.RELATIONS,
         oid,
         table.name(),
-        "r",
+        isPartitioned ? "p" : "r",
         typeOids.getRowTypeOid(table.name()),
         table.computeColumnNumber(table.columns().size() - 1),
         table.checks().size(),
         !indexes.isEmpty(),
-        isReferenced
-            || !table.foreignKeys().isEmpty()
-            || !Triggers.listTriggers(catalog, table.name()).isEmpty(),
-        null,
+        hasTriggers,
+        definition,
         access.getOwnerId(SecuredObject.ofTable(table.name())),
         access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT),
-        HEAP_METHOD_OID);
+        isPartitioned ? 0 : HEAP_METHOD_OID);
     for (int index = 0; index < table.columns().size(); index++) {
       ColumnDescriptor column = table.columns().get(index);
       if (!column.hidden()) {
@@ -230,6 +241,9 @@ final class CatalogRows {
           0,
           null);
     }
+  }
+
+  private void addForeignKeys(TableDescriptor table) {
     for (ForeignKey key : table.foreignKeys()) {
       TableDescriptor target = catalog.getTable(key.referencedTableId());
       addConstraint(

@@ -540,4 +540,11 @@ public record Definitions(Catalog catalog, SearchPath path) {
       default -> node;
     };
   }
+
+  /** Returns whether {@code index} of {@code table} is one that a client has defined. */
+  static boolean isVisible(TableDescriptor table, IndexDescriptor index) {
+    return isPrimaryKey(table, index)
+        ? !table.hasGeneratedKey()
+        : index.kind() != IndexDescriptor.Kind.CLUSTERED;
+  }
 }

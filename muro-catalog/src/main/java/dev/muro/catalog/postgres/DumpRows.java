@@ -10,6 +10,7 @@ import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.AccessControl;
@@ -23,6 +24,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CatalogFunctions;
 import dev.muro.types.function.GatewayFunctions;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,8 +44,12 @@ record DumpRows(
     Schemas.listCreatedNames(catalog).forEach(rows::getSchemaOid);
     rows.getSchemaOids().forEach(this::addSchema);
     AccessControl.of(catalog).defaults().forEach(this::addDefaultGrants);
-    catalog.tables().values().forEach(this::addDefaults);
-    catalog.tables().values().forEach(this::addChecks);
+    List<TableDescriptor> tables = new ArrayList<>(catalog.tables().values());
+    catalog.tables().values().stream()
+        .flatMap(table -> TablePartition.listAll(table).stream())
+        .forEach(partition -> tables.add(partition.describeAsTable(catalog)));
+    tables.forEach(this::addDefaults);
+    tables.forEach(this::addChecks);
     catalog
         .views()
         .values()

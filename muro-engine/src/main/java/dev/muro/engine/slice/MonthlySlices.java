@@ -114,6 +114,7 @@ public final class MonthlySlices {
     Months months = getMonths(table, table.layout().sliceColumn());
     List<Bytes> bounds = LayoutChange.Fragment.of(table).sliceBounds();
     return Months.isTime(months.kind())
+        && table.layout().partitioning() == null
         && !bounds.isEmpty()
         && bounds.stream().allMatch(months::isMonthStart);
   }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Partitioning;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.engine.batch.BackgroundSql;
 import dev.muro.types.Identifiers;
@@ -63,7 +65,12 @@ record SliceProfile(long maxRowsPerParent, List<Span> keyRanges, @Nullable Objec
     for (int bound = Math.max(1, slice);
         bound <= Math.min(slice + 1, layout.slices().size() - 1);
         bound++) {
-      bounds.addAll(KeyCodec.decode(layout.slices().get(bound).lowerBound()));
+      Bytes value = layout.slices().get(bound).lowerBound();
+      if (value.equals(Partitioning.MAX_VALUE)) {
+        conditions.add(sliceColumn + (bound == slice ? " IS NULL" : " IS NOT NULL"));
+        continue;
+      }
+      bounds.addAll(KeyCodec.decode(value));
       conditions.add(sliceColumn + (bound == slice ? " >= $" : " < $") + bounds.size());
     }
     String parentColumns =

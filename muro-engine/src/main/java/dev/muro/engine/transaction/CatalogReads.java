@@ -137,6 +137,7 @@ final class CatalogReads {
       // Its triggers and expressions can read any table.
       hasUnlistedDependencies |=
           statement.action() instanceof BoundStatement.Truncate
+              || statement.action() instanceof BoundStatement.AddPartition
               || statement.action() instanceof BoundStatement.AlterTable
               || statement.action() instanceof BoundStatement.AlterTypes
               || statement.action() instanceof BoundStatement.AlterInSteps;

@@ -87,7 +87,7 @@ final class TransactionTriggers {
     Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
     List<TriggerDescriptor> triggers =
         Stream.concat(
-                truncate.tableNames().stream().map(catalog::getTable),
+                truncate.tableNames().stream().flatMap(name -> catalog.findTable(name).stream()),
                 catalog.tables().values().stream()
                     .filter(table -> !result.tables().containsKey(table.id())))
             .distinct()

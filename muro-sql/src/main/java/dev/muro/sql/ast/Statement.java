@@ -18,7 +18,7 @@ public sealed interface Statement {
 
   /** The schema statements about one kind of object, which have a file of their own. */
   sealed interface ObjectStatement extends SchemaStatement
-      permits TriggerStatement, DomainStatement {}
+      permits TriggerStatement, DomainStatement, PartitionStatement {}
 
   /** SELECT, VALUES or TABLE. */
   record Select(Query query) implements Statement {}

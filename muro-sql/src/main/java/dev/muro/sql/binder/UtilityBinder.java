@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
@@ -54,7 +55,10 @@ record UtilityBinder(BindContext context) {
   BoundStatement bindLock(Statement.LockTables statement) {
     NameResolver names = context.getNames();
     Set<String> relationNames = new LinkedHashSet<>();
-    for (QualifiedName name : statement.names()) {
+    for (QualifiedName written : statement.names()) {
+      TablePartition partition = PartitionTargets.findPartition(context, written);
+      QualifiedName name =
+          partition == null ? written : PartitionTargets.nameParent(context, partition);
       ViewDescriptor view = names.findView(names.resolveRelation(name));
       String relationName = view == null ? names.resolveUtilityTarget(name).name() : view.name();
       names.requirePrivilege(

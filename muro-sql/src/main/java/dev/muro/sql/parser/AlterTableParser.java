@@ -21,6 +21,11 @@ record AlterTableParser(
     TokenStream tokens, ExpressionParser expressions, SchemaParser definitions) {
 
   Statement.SchemaStatement parseAlteration(QualifiedName table) {
+    Statement.SchemaStatement partitioning =
+        new PartitionParser(tokens, expressions).parseAlteration(table);
+    if (partitioning != null) {
+      return partitioning;
+    }
     if (tokens.accept("set", "(")) {
       Map<String, String> parameters = new LinkedHashMap<>();
       do {

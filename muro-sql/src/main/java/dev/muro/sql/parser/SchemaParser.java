@@ -5,6 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.PartitionStatement;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
@@ -79,6 +80,10 @@ final class SchemaParser {
   private Statement parseAlterIndex() {
     boolean ifExists = tokens.accept("if", "exists");
     QualifiedName name = tokens.parseQualifiedName();
+    if (tokens.accept("attach", "partition")) {
+      var _ = tokens.parseQualifiedName();
+      return new PartitionStatement.AttachIndex(name);
+    }
     if (!tokens.accept("rename", "to")) {
       throw SqlErrors.createUnsupported("ALTER INDEX other than RENAME");
     }
@@ -125,7 +130,10 @@ final class SchemaParser {
         || (tokens.isAt("(") && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
       return parseTableQuery(new Statement.CreateTable(name, ifNotExists, List.of(), List.of()));
     }
-    tokens.rejectUnsupported("partition", "of");
+    PartitionParser partitions = new PartitionParser(tokens, expressions);
+    if (tokens.accept("partition", "of")) {
+      return partitions.parseCreation(name, ifNotExists);
+    }
     List<ColumnSpecification> columns = new ArrayList<>();
     List<TableConstraint> constraints = new ArrayList<>();
     tokens.expect("(");
@@ -144,11 +152,14 @@ final class SchemaParser {
     tokens.expect(")");
     tokens.rejectUnsupported("inherits");
     tokens.rejectUnsupported("without", "oids");
-    tokens.rejectUnsupported("partition", "by");
+    String partitionKey = tokens.accept("partition", "by") ? partitions.parseKey() : null;
     skipStorageHints();
     Statement.CreateTable creation =
         new Statement.CreateTable(
             name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+    if (partitionKey != null) {
+      return new PartitionStatement.CreateParent(creation, partitionKey);
+    }
     return tokens.isAt("on", "commit")
         ? new Statement.CreateTemporary(creation, parseOnCommit())
         : creation;

@@ -6,6 +6,8 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.Partitioning;
+import dev.muro.catalog.Partitions;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
@@ -109,6 +111,7 @@ public record BoundStatement(
         case AlterTable _, SetLayout _, AlterTypes _, AlterInSteps _ -> "ALTER TABLE";
         case AlterDomain _ -> "ALTER DOMAIN";
         case EditAndRewrite change -> change.commandTag();
+        case AddPartition addition -> addition.replacesTable() ? "ALTER TABLE" : "CREATE TABLE";
         case Truncate _ -> "TRUNCATE TABLE";
         case DropTable _ -> "DROP TABLE";
         case CreateView _ -> "CREATE VIEW";
@@ -437,6 +440,15 @@ public record BoundStatement(
 
   /** REINDEX or VALIDATE CONSTRAINT: a rewrite to the result of {@code edit}. */
   public record EditAndRewrite(String commandTag, CatalogEdit edit) implements TableRewrite {}
+
+  /** CREATE TABLE ... PARTITION OF, or with {@code replacesTable} ATTACH PARTITION. */
+  public record AddPartition(
+      String parentName, Partitioning.Partition partition, boolean replacesTable)
+      implements SchemaChange {
+    public Catalog applyTo(Catalog catalog) {
+      return Partitions.addPartition(catalog, parentName, partition, replacesTable);
+    }
+  }
 
   /** TRUNCATE. */
   public record Truncate(List<String> tableNames, boolean cascade, boolean restartsIdentity)

@@ -380,16 +380,16 @@ public final class ShadowWriter {
       TableDescriptor form,
       List<@Nullable Object[]> removed,
       List<@Nullable Object[]> added) {
-    Function<@Nullable Object[], KeyValue> toOwner =
+    Function<@Nullable Object[], Bytes> toKey =
         row ->
-            new KeyValue(
-                IndexKeys.getStorageKey(row), ConstraintChecker.encodeKey(row, table.primaryKey()));
+            StorageKeys.createKey(
+                form.layout().getKeySpaceId(form.layout().findSlice(row), 0),
+                IndexKeys.getSuffix(row));
+    Function<@Nullable Object[], KeyValue> toOwner =
+        row -> new KeyValue(toKey.apply(row), ConstraintChecker.encodeKey(row, table.primaryKey()));
     Map<Bytes, KeyValue> owners = new HashMap<>();
     List<Bytes> keys =
-        Stream.concat(removed.stream(), added.stream())
-            .map(IndexKeys::getStorageKey)
-            .distinct()
-            .toList();
+        Stream.concat(removed.stream(), added.stream()).map(toKey).distinct().toList();
     TableScan scan = TableScan.ofWholeRows(form, true);
     lockNewEntries(keys)
         .forEach(entry -> owners.put(entry.key(), toOwner.apply(scan.decodeRow(entry))));
@@ -400,7 +400,7 @@ public final class ShadowWriter {
             .collect(Collectors.toSet());
     removed.removeIf(row -> unstored.contains(toOwner.apply(row)));
     added.removeIf(row -> unstored.contains(toOwner.apply(row)));
-    removed.forEach(row -> owners.remove(IndexKeys.getStorageKey(row)));
+    removed.forEach(row -> owners.remove(toKey.apply(row)));
     for (@Nullable Object[] row : added) {
       KeyValue owner = toOwner.apply(row);
       KeyValue previous = owners.put(owner.key(), owner);

@@ -83,7 +83,13 @@ public final class ConstraintChecker {
             : table.checks().stream()
                 .filter(check -> check.listColumns().stream().allMatch(loadedColumns::get))
                 .toList();
+    boolean checksPartition =
+        table.layout().partitioning() != null
+            && (loadedColumns == null || loadedColumns.get(table.layout().sliceColumn()));
     for (@Nullable Object[] row : rows) {
+      if (checksPartition && !table.layout().hasPartitionFor(row)) {
+        throw violations.createMissingPartitionViolation(table, row);
+      }
       for (int column = 0; column < table.columns().size(); column++) {
         ColumnDescriptor descriptor = table.columns().get(column);
         if (row[column] == null

@@ -10,6 +10,7 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -46,6 +47,12 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
 
   public MuroException createCheckViolation(
       TableDescriptor table, CheckConstraint check, @Nullable Object[] row) {
+    if (TablePartition.listAll(table).stream()
+        .anyMatch(partition -> partition.getName().equals(check.name()))) {
+      String message =
+          "new row for relation \"%s\" violates partition constraint".formatted(check.name());
+      return createPartitionViolation(table, message, row);
+    }
     return new ConstraintViolationException(
             SqlState.CHECK_VIOLATION,
             "new row for relation \"%s\" violates check constraint \"%s\""
@@ -53,6 +60,18 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
             describeRow(table, row),
             table.name(),
             check.name())
+        .setRow(row);
+  }
+
+  MuroException createMissingPartitionViolation(TableDescriptor table, @Nullable Object[] row) {
+    return createPartitionViolation(
+        table, "no partition of relation \"%s\" found for row".formatted(table.name()), row);
+  }
+
+  private MuroException createPartitionViolation(
+      TableDescriptor table, String message, @Nullable Object[] row) {
+    return new ConstraintViolationException(
+            SqlState.CHECK_VIOLATION, message, describeRow(table, row), table.name(), "")
         .setRow(row);
   }
 

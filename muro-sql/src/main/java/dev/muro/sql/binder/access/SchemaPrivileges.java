@@ -6,6 +6,7 @@ import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Ownership;
@@ -16,6 +17,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.AccessChange.TargetKind;
 import dev.muro.sql.ast.DomainStatement;
+import dev.muro.sql.ast.PartitionStatement;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
@@ -58,6 +60,7 @@ public record SchemaPrivileges(AccessContext context) {
         checkCreate(create.name());
         checkOwningTable(create.options());
       }
+      case PartitionStatement partitioning -> checkPartitionChange(partitioning, change);
       case Statement.CreateComposite create -> checkStatement(create.attributes(), change);
       case Statement.Reindex reindex -> checkRelationOwner(reindex.name());
       case Statement.RenameIndex rename -> checkRelationOwner(rename.name());
@@ -324,7 +327,15 @@ public record SchemaPrivileges(AccessContext context) {
   private void checkTruncate(BoundStatement.Truncate truncate) {
     Catalog catalog = context.getCatalog();
     truncate.tableNames().forEach(this::checkUsageBeside);
-    truncate.tableNames().forEach(name -> checkTruncatedTable(catalog.getTable(name), truncate));
+    truncate
+        .tableNames()
+        .forEach(
+            name ->
+                checkTruncatedTable(
+                    TablePartition.find(catalog, name)
+                        .map(TablePartition::parent)
+                        .orElseGet(() -> catalog.getTable(name)),
+                    truncate));
     Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
     catalog.tables().values().stream()
         .filter(table -> !result.tables().containsKey(table.id()))
@@ -336,6 +347,21 @@ public record SchemaPrivileges(AccessContext context) {
     context.getAccess().checkPrivilege(context.getRoleId(), object, Privilege.TRUNCATE);
     if (truncate.restartsIdentity()) {
       Ownership.listOwnedSequences(context.getCatalog(), object).forEach(this::checkOwner);
+    }
+  }
+
+  private void checkPartitionChange(
+      PartitionStatement statement, BoundStatement.SchemaChange change) {
+    switch (statement) {
+      case PartitionStatement.CreateParent create -> checkStatement(create.creation(), change);
+      case PartitionStatement.Create create -> {
+        checkCreate(create.name());
+        checkRelationOwner(create.parent());
+      }
+      case PartitionStatement.Attach attach ->
+          List.of(attach.parent(), attach.name()).forEach(this::checkRelationOwner);
+      case PartitionStatement.Detach detach -> checkRelationOwner(detach.parent());
+      case PartitionStatement.AttachIndex attach -> checkRelationOwner(attach.parentIndex());
     }
   }
 }

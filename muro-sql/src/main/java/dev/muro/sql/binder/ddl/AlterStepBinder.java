@@ -21,6 +21,10 @@ import java.util.function.Function;
 /** Divides the clauses of ALTER TABLE into those that one schema change can apply together. */
 record AlterStepBinder(BindContext context, SchemaBinder definitions) {
   BoundStatement.SchemaChange bindStatement(Statement.AlterTable alter) {
+    var inherited = new PartitionBinder(context, definitions).bindAlteration(alter);
+    if (inherited != null) {
+      return inherited;
+    }
     NameResolver names = context.getNames();
     TableDescriptor table = names.resolveUtilityTarget(alter.table());
     List<List<TableAction>> steps = groupActions(alter.actions());

@@ -21,6 +21,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
 import dev.muro.sql.ast.DomainStatement;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.PartitionStatement;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
@@ -30,6 +31,7 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.access.AccessContext;
 import dev.muro.sql.binder.expression.ExpressionBinder;
@@ -50,7 +52,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,21 +63,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaBinder {
   private static final int MAX_COLUMN_COUNT = 1600;
-
-  private static final Map<String, SqlType> SERIAL_TYPES =
-      Map.of(
-          "smallserial",
-          SqlType.INT2,
-          "serial2",
-          SqlType.INT2,
-          "serial",
-          SqlType.INT4,
-          "serial4",
-          SqlType.INT4,
-          "bigserial",
-          SqlType.INT8,
-          "serial8",
-          SqlType.INT8);
 
   private final BindContext context;
   private final TargetResolver targets;
@@ -130,9 +116,8 @@ public final class SchemaBinder {
       case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
       case Statement.ChangeAccess change -> AccessContext.bindChange(change, context);
       case Statement.Comment comment -> new ObjectBinder(context).bindComment(comment);
-      case Statement.CreateIndex create ->
-          new BoundStatement.CreateIndex(
-              new IndexBinder(context, create).bindIndex(), create.ifNotExists());
+      case PartitionStatement change -> new PartitionBinder(context, this).bindChange(change);
+      case Statement.CreateIndex create -> new PartitionBinder(context, this).bindIndex(create);
       case Statement.AlterTable alter -> new AlterStepBinder(context, this).bindStatement(alter);
       case Statement.Reindex reindex ->
           IndexBinder.bindReindex(targets.requireRelation(reindex.name()), reindex.isTable());
@@ -166,7 +151,8 @@ public final class SchemaBinder {
         Stream<TableDescriptor> tables =
             maintenance.names().isEmpty()
                 ? resolver.getCatalog().tables().values().stream()
-                : maintenance.names().stream().map(resolver::resolveUtilityTarget);
+                : maintenance.names().stream()
+                    .map(name -> PartitionTargets.resolveUtilityTarget(context, name));
         yield new BoundStatement.Maintenance(
             maintenance.commandTag(), tables.map(TableDescriptor::name).toList());
       }
@@ -482,8 +468,7 @@ public final class SchemaBinder {
 
   ColumnDescriptor bindColumn(
       String table, int columnIndex, ColumnSpecification column, boolean isPrimaryKey) {
-    SqlType serialType =
-        column.type().schema() == null ? SERIAL_TYPES.get(column.type().name()) : null;
+    SqlType serialType = SequenceBinder.findSerialType(column.type());
     SqlType type = serialType == null ? context.getNames().resolveType(column.type()) : serialType;
     checkColumnType(type);
     if (column.identity() != null && type.domain() != null) {

@@ -10,6 +10,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.SequenceOptions.Option;
+import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.types.SqlType;
 import java.util.HashMap;
@@ -150,5 +151,15 @@ final class SequenceBinder {
     if (!isValid) {
       throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, message);
     }
+  }
+
+  /** Returns the integer type of a serial column of {@code type}, or null for another type. */
+  static @Nullable SqlType findSerialType(TypeName type) {
+    return switch (type.schema() == null ? type.name() : "") {
+      case "smallserial", "serial2" -> SqlType.INT2;
+      case "serial", "serial4" -> SqlType.INT4;
+      case "bigserial", "serial8" -> SqlType.INT8;
+      default -> null;
+    };
   }
 }

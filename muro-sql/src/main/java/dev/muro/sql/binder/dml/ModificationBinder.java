@@ -19,6 +19,7 @@ import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.expression.OuterReferences;
@@ -78,7 +79,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
-    TableDescriptor table = context.getNames().resolveTable(insert.table().name());
+    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, insert.table().name());
     recordCatalogLookups(table);
     context.getNamedRelations().add(table.name());
     overridesSystemValue = insert.overridesSystemValue();
@@ -96,7 +97,8 @@ public final class ModificationBinder {
       source = planner.project(rows, completeRow(table, targets, rows.columns()));
     }
     FromBinder from = new FromBinder(context, scope, null);
-    FromBinder.Source target = from.bindTable(table, insert.table().alias(), false);
+    FromBinder.Source target =
+        from.bindTable(table, PartitionTargets.chooseAlias(context, insert.table()), false);
     BoundStatement.OnConflict onConflict =
         insert.onConflict() == null
             ? null
@@ -177,7 +179,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
-    TableDescriptor table = context.getNames().resolveTable(update.table().name());
+    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, update.table().name());
     recordCatalogLookups(table);
     TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
     List<Assignment> assignments =
@@ -258,7 +260,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
-    TableDescriptor table = context.getNames().resolveTable(delete.table().name());
+    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, delete.table().name());
     context.getNames().requireTablePrivilege(table.name(), Privilege.DELETE, List.of());
     TargetRows source =
         bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
@@ -279,7 +281,8 @@ public final class ModificationBinder {
       @Nullable Expr where,
       Scope scope) {
     FromBinder from = new FromBinder(context, scope, null);
-    FromBinder.Source scan = from.bindTable(table, target.alias(), true);
+    FromBinder.Source scan =
+        from.bindTable(table, PartitionTargets.chooseAlias(context, target), true);
     FromBinder.Source others =
         from.addItems(new FromBinder.Source(Relation.SINGLE_ROW, scan.scope()), otherItems);
     if (!scan.relation().findColumnsReadBy(others.relation()).isEmpty()) {
@@ -288,7 +291,8 @@ public final class ModificationBinder {
           "invalid reference to FROM-clause entry for table \"" + table.name() + "\"");
     }
     List<Expression> conjuncts =
-        new ExpressionBinder(context, others.scope(), "WHERE").bindConjuncts(where);
+        new ArrayList<>(PartitionTargets.listConjuncts(context, target.name(), scan.relation()));
+    conjuncts.addAll(new ExpressionBinder(context, others.scope(), "WHERE").bindConjuncts(where));
     Relation rows =
         otherItems.isEmpty() ? scan.relation() : scan.relation().crossJoin(others.relation());
     return new TargetRows(
@@ -300,7 +304,7 @@ public final class ModificationBinder {
   }
 
   public BoundStatement bindCopy(Statement.CopyFrom copy) {
-    TableDescriptor table = context.getNames().resolveUtilityTarget(copy.table());
+    TableDescriptor table = PartitionTargets.resolveUtilityTarget(context, copy.table());
     context.getNamedRelations().add(table.name());
     List<Integer> targets = resolveColumns(table, copy.columns());
     context.getNames().requireTablePrivilege(table.name(), Privilege.INSERT, targets);

@@ -2,6 +2,7 @@ package dev.muro.sql.binder.query;
 
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
@@ -16,6 +17,7 @@ import dev.muro.sql.ast.Query;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.WholeRows;
 import dev.muro.sql.binder.ddl.ViewBinder;
@@ -145,6 +147,21 @@ public final class FromBinder {
           new SystemCatalogBinder(context).bindSequenceRow(name.name()),
           alias,
           List.of("last_value", "log_cnt", "is_called"));
+    }
+    TablePartition partition = PartitionTargets.findPartition(context, item.name());
+    if (partition != null) {
+      // The text of a view records the columns of the tables that it names.
+      context.editViewDefinition(
+          _ -> {
+            throw SqlErrors.createUnsupported("a view or routine body that names a partition");
+          });
+      Source rows =
+          bindNamedRelation(
+              new FromItem.Table(PartitionTargets.nameParent(context, partition), alias));
+      return new Source(
+          rows.relation()
+              .filter(PartitionTargets.listConjuncts(context, item.name(), rows.relation())),
+          rows.scope());
     }
     // FOR SHARE needs no flag on the scan: every read of its statement is share-locked.
     Query.Locking lock = findLocking(alias);

@@ -9,8 +9,9 @@ CREATE VIEW pg_catalog.pg_class AS
   SELECT oid, relname, schema_oid relnamespace, reltype, 0::oid reloftype, relowner,
     relam, 0::oid reltablespace, 0 relpages,
     '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, CASE WHEN schema_name LIKE 'pg\_temp%' THEN 't' ELSE 'p' END::"char" relpersistence, relkind, relnatts,
-    relchecks, false relhasrules, relhastriggers, false relhassubclass, false relrowsecurity, false relforcerowsecurity,
-    'd'::"char" relreplident, false relispartition, relacl, NULL::text[] reloptions, NULL::text relpartbound,
+    relchecks, false relhasrules, relhastriggers, relkind = 'p' relhassubclass, false relrowsecurity, false relforcerowsecurity,
+    'd'::"char" relreplident, relkind = 'r' AND definition IS NOT NULL relispartition, relacl, NULL::text[] reloptions,
+    CASE relkind WHEN 'r' THEN definition END relpartbound,
     true relispopulated, 0 relfrozenxid, 0 relminmxid
   FROM muro_catalog.relations;
 
@@ -124,7 +125,7 @@ CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option FR
 
 CREATE VIEW pg_catalog.pg_tables AS
   SELECT schema_name schemaname, relname tablename, pg_get_userbyid(relowner) tableowner, NULL::name tablespace, relhasindex hasindexes
-  FROM muro_catalog.relations WHERE relkind = 'r';
+  FROM muro_catalog.relations WHERE relkind IN ('r', 'p');
 
 CREATE VIEW pg_catalog.pg_views AS
   SELECT schema_name schemaname, relname viewname, pg_get_userbyid(relowner) viewowner, definition FROM muro_catalog.relations WHERE relkind = 'v';
@@ -140,7 +141,9 @@ CREATE VIEW pg_catalog.pg_extension AS
 
 -- The catalogs of features that Muro lacks are empty.
 
-CREATE VIEW pg_catalog.pg_inherits AS SELECT 0::oid inhrelid, 0::oid inhparent, 0 inhseqno, false inhdetachpending WHERE false;
+CREATE VIEW pg_catalog.pg_inherits AS SELECT inhrelid, inhparent, 1 inhseqno, false inhdetachpending FROM muro_catalog.partitions;
+CREATE VIEW pg_catalog.pg_partitioned_table AS
+  SELECT oid partrelid, 'r'::"char" partstrat, 1::int2 partnatts, '{}'::oid[] partclass FROM muro_catalog.relations WHERE relkind = 'p';
 CREATE VIEW pg_catalog.pg_range AS SELECT 0::oid rngtypid, 0::oid rngsubtype, 0::oid rngmultitypid WHERE false;
 CREATE VIEW pg_catalog.pg_trigger AS
   SELECT oid, tgrelid, 0::oid tgparentid, tgname, tgfoid, tgtype, tgenabled, false tgisinternal, 0::oid tgconstrrelid,
@@ -173,8 +176,8 @@ CREATE VIEW information_schema.schemata AS
 
 CREATE VIEW information_schema.tables AS
   SELECT current_database() table_catalog, schema_name table_schema, relname table_name,
-    CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar table_type
-  FROM muro_catalog.relations WHERE relkind IN ('r', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+    CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END::varchar table_type
+  FROM muro_catalog.relations WHERE relkind IN ('r', 'p', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
     OR has_any_column_privilege(oid, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.table_privileges AS
@@ -209,7 +212,7 @@ CREATE VIEW information_schema.columns AS
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated
   FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = base_type_oid
   LEFT JOIN (SELECT oid, schema_name domain_schema, typname domain_name, typnotnull domain_not_null FROM muro_catalog.types) d ON d.oid = domain_oid
-  WHERE relkind IN ('r', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
+  WHERE relkind IN ('r', 'p', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.domains AS
   SELECT current_database() domain_catalog, schema_name domain_schema, typname domain_name,
@@ -223,7 +226,7 @@ CREATE VIEW information_schema.table_constraints AS
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
   FROM (SELECT conname, contype, conrelid FROM muro_catalog.constraints
     UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid FROM muro_catalog.columns WHERE attnotnull) c
-  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r' AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind IN ('r', 'p') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
     OR has_any_column_privilege(r.oid, 'INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.key_column_usage AS
@@ -281,7 +284,7 @@ CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _enc
 CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
 
 -- The text of an OID is qualified unless the search path finds its object.
--- There are no statistics objects, publications or partitions.
+-- There are no statistics objects or publications.
 
 CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text ~ '^("[^"]*"|[^."])*$';
 CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text ~ '^("[^"]*"|[^."])*$';
@@ -299,6 +302,11 @@ CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
     WHERE t.oid = _oid);
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;
-CREATE FUNCTION pg_partition_ancestors(_oid regclass, OUT relid regclass) RETURN unnest('{}'::regclass[]);
+CREATE FUNCTION pg_partition_ancestors(_oid regclass, OUT relid regclass) RETURN unnest(
+  CASE WHEN EXISTS (SELECT FROM muro_catalog.partitions WHERE inhrelid = _oid)
+    THEN ARRAY[_oid, (SELECT inhparent::regclass FROM muro_catalog.partitions WHERE inhrelid = _oid)]
+    WHEN EXISTS (SELECT FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'p') THEN ARRAY[_oid] END);
+CREATE FUNCTION pg_get_partkeydef(_oid oid) RETURNS text
+  RETURN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'p');
 CREATE FUNCTION shobj_description(_oid oid, _catalog name) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_tablespace_location(_oid oid) RETURNS text RETURN '';
