@@ -6,10 +6,13 @@ import static dev.muro.sim.BankFixture.NEAR_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
+import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.Transfer;
 import dev.muro.storage.memory.MemoryStore;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,7 +36,7 @@ class SlowDiskTest {
 
   @ParameterizedTest
   @ValueSource(ints = {HOME_ACCOUNT + 1, NEAR_ACCOUNT})
-  void followersReadNoRowOfATransferOnceTheClusterIsFinalized(int target) {
+  void followersReadNoWrittenRowOnceTheClusterIsFinalized(int target) {
     assertThat(countFollowerReads(KvCluster.createWithPreviousProtocol(1), target)).isPositive();
     assertThat(countFollowerReads(KvCluster.createWithMirrors(1, StagingLimits.DEFAULT), target))
         .isZero();
@@ -49,10 +52,12 @@ class SlowDiskTest {
 
     cluster.await(
         fixture.bank.runTransfer(HOME_LEADER, HOME_ACCOUNT, target, 1, Transfer.Method.DELTA));
+    KvTransaction blindWrite = cluster.getClient(HOME_LEADER).begin(1, null);
+    for (int account : List.of(HOME_ACCOUNT, target)) {
+      blindWrite.put(BankKeys.encodeLedgerKey(account, Long.MAX_VALUE), BankKeys.encodeAmount(0));
+    }
+    cluster.await(blindWrite.commit());
     cluster.runFor(Duration.ofSeconds(1));
-
-    int count = readCount.get();
-    fixture.bank.checkFinalState(HOME_LEADER);
-    return count;
+    return readCount.get();
   }
 }

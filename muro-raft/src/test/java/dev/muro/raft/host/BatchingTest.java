@@ -6,10 +6,12 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
+import dev.muro.raft.Role;
 import dev.muro.raft.Urgency;
 import dev.muro.simenv.Simulation;
 import java.time.Duration;
@@ -18,6 +20,8 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +112,42 @@ final class BatchingTest {
 
     assertThat(leader.getAppliedIndex()).isEqualTo(leader.getLastIndex());
     assertThat(Collections.frequency(destinations, NEAR)).isBetween(100, 140);
+  }
+
+  @Test
+  void openEntryKeepsItsIndexUntilItsSend() {
+    commitEntries(100);
+    long firstIndex = leader.getLastIndex();
+    List<Long> sealedIndexes = new ArrayList<>();
+    AtomicLong openIndex = new AtomicLong();
+    Supplier<Bytes> source =
+        () -> {
+          sealedIndexes.add(openIndex.get());
+          return ChainMachine.encodeWrite(-openIndex.get(), ENTRY_BYTES);
+        };
+    for (int count = 0; count < ENTRY_COUNT; count++) {
+      openIndex.set(leader.openEntry(source, Urgency.URGENT));
+      assertThat(openIndex.get()).isEqualTo(firstIndex + sealedIndexes.size() + 1);
+      assertThat(leader.getLastIndex()).isEqualTo(openIndex.get());
+      cluster.runFor(ENTRY_INTERVAL);
+    }
+    cluster.runFor(ofMillis(23));
+
+    assertThat(sealedIndexes).hasSizeBetween(620, 820);
+    assertThat(leader.getAppliedIndex()).isEqualTo(openIndex.get());
+  }
+
+  @Test
+  void openEntryPrecedesLaterEntriesAndOutlastsATransfer() {
+    long first = leader.openEntry(() -> ChainMachine.encodeWrite(-1, 0), Urgency.DEFERRABLE);
+    long second = leader.appendCommand(ChainMachine.encodeWrite(-2, 0), Urgency.DEFERRABLE);
+    long third = leader.openEntry(() -> ChainMachine.encodeWrite(-3, 0), Urgency.DEFERRABLE);
+
+    assertThat(leader.transferLeadership(NEAR)).isTrue();
+    cluster.runUntil(() -> !leader.getRole().equals(Role.LEADER), ofSeconds(1));
+
+    assertThat(List.of(second, third)).containsExactly(first + 1, first + 2);
+    assertThat(leader.getAppliedIndex()).isEqualTo(third);
   }
 
   @Test

@@ -37,7 +37,12 @@ final class BurstSimulationTest {
       if (random.nextBoolean()) {
         run.getCluster().proposeWrite(leader, 0);
       } else {
-        leader.appendCommand(ChainMachine.encodeWrite(random.nextLong(), 0), Urgency.DEFERRABLE);
+        long value = random.nextLong();
+        if (value % 2 == 0) {
+          leader.appendCommand(ChainMachine.encodeWrite(value, 0), Urgency.DEFERRABLE);
+        } else {
+          leader.openEntry(() -> ChainMachine.encodeWrite(value, 0), Urgency.DEFERRABLE);
+        }
       }
     }
   }

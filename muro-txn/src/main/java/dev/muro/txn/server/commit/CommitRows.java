@@ -1,6 +1,7 @@
 package dev.muro.txn.server.commit;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.LeaderLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,9 @@ public final class CommitRows {
    * Rows are searched linearly. A larger commit reads some twice, and its replicas read them too.
    */
   public static final int MAX_ROW_COUNT = 32;
+
+  /** A larger write probably replaces a large row, which the leader should not read twice. */
+  private static final int MAX_MARKED_BYTES = 16 << 10;
 
   private final LeaderLog log;
   private final List<LatestRow> rows;
@@ -28,6 +32,23 @@ public final class CommitRows {
   CommitRows(LeaderLog log, List<LatestRow> currentRows) {
     this.log = log;
     rows = currentRows;
+  }
+
+  /**
+   * Makes inserts of those {@code writes} whose keys are absent, so that no replica reads them. The
+   * caller has their locks. A predecessor may still write the {@code chainedKeys}.
+   */
+  void markInserts(List<Write> writes, List<Bytes> chainedKeys) {
+    for (int index = 0; writes.size() <= MAX_ROW_COUNT && index < writes.size(); index++) {
+      Write write = writes.get(index);
+      if (write.kind() == Write.Kind.REPLACE
+          && write.value() != null
+          && write.value().length() <= MAX_MARKED_BYTES
+          && !chainedKeys.contains(write.key())
+          && readRow(write.key()).value() == null) {
+        writes.set(index, new Write(write.key(), write.value(), Write.Kind.INSERT));
+      }
+    }
   }
 
   public LatestRow readRow(Bytes key) {

@@ -126,6 +126,7 @@ public final class CommitService {
     if (reader.applyConditions(request.part(), writes, rows) != null) {
       return false;
     }
+    rows.markInserts(writes, List.of());
     List<Write> results = new ArrayList<>(writes);
     if (admission.admitDeltas(request.part(), holder, rows, results) != null) {
       return false;
@@ -338,6 +339,7 @@ public final class CommitService {
       failedKey = check.presentKey();
       writes = check.writes();
     } else if (failedKey == null) {
+      rows.markInserts(writes, listChainedKeys(request));
       results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
       failedKey = admission.admitDeltas(part, holder, rows, results);
     }

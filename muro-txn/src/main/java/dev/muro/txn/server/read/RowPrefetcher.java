@@ -6,7 +6,9 @@ import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Store;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
@@ -16,8 +18,10 @@ import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -48,12 +52,26 @@ public final class RowPrefetcher {
       handler.run();
       return;
     }
-    List<KeyRange> ranges = request.listRanges();
+    List<KeyRange> ranges =
+        request instanceof Request.Commit commit && commit.part().writes().size() <= MAX_KEY_COUNT
+            ? listReadRanges(commit.part())
+            : request.listRanges();
     prefetchKeys(
         ranges.size() > MAX_KEY_COUNT
             ? Stream.empty()
             : ranges.stream().filter(range -> range.end() == null).map(KeyRange::start),
         handler);
+  }
+
+  /** An insert without a condition, such as an index entry, is not read. */
+  private static List<KeyRange> listReadRanges(CommitPart part) {
+    Set<KeyRange> ranges = new LinkedHashSet<>(part.listReadRanges());
+    for (Write write : part.writes()) {
+      if (write.kind() != Write.Kind.INSERT || part.writes() instanceof PackedWrites) {
+        ranges.add(KeyRange.ofKey(write.key()));
+      }
+    }
+    return List.copyOf(ranges);
   }
 
   private static boolean readsRows(Request.ToGroup request) {
