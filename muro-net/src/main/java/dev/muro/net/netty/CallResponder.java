@@ -2,7 +2,7 @@ package dev.muro.net.netty;
 
 import dev.muro.common.Bytes;
 import io.netty.channel.Channel;
-import io.netty.channel.IoEventLoop;
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed step closes the channel.
 final class CallResponder {
   private final Channel channel;
-  private final IoEventLoop callLoop;
+  private final EventLoop callLoop;
   private final Consumer<Bytes> writer;
   private final Queue<CompletableFuture<Bytes>> responses = new ArrayDeque<>();
 
@@ -26,7 +26,7 @@ final class CallResponder {
   private boolean hasMoved;
 
   /** {@code writer} writes one response without flushing it. */
-  CallResponder(Channel channel, IoEventLoop callLoop, Consumer<Bytes> writer) {
+  CallResponder(Channel channel, EventLoop callLoop, Consumer<Bytes> writer) {
     this.channel = channel;
     this.callLoop = callLoop;
     this.writer = writer;
