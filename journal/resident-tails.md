@@ -44,6 +44,12 @@ All on a shared machine, with four cores for a cluster of four nodes and its cli
 | Tail | 25, 28 | 21, 22 |
 | Tail over monthly slices | 33, 31 | 17, 21 |
 
+At 6,000 home operations a second on the sliced table, evicting all store files every second changed nothing: the balance's p99 was 1.5 and 1.2 ms, against 1.8 and 1.7 ms in the runs before each, and the two nodes read 0.1 KB per operation from the disk.
+
+On the profile `deep` and a quiet machine of 32 cores, three alternating runs of payday compared c18afc5e with a6b5aef8, which has the first version of tails and also batched commits.
+The hot site's home read p99 fell from 1,118, 3,482 and 3,183 ms to 8.3, 4.1 and 2.1 ms, and nothing was missed. The leader's two cores were still full.
+In both builds, other leaders spent 0.5 to 0.7 cores on the filter of the postings' keys for the whole run. That scan now stops once tails answer its lookups, or once it has overfilled its filter.
+
 A sliced table pays for one probe of the pending writes per slice. Its rows and open indexes must all be in one group.
 
 The cache alone, on one thread, with 732,000 accounts, their tails and Zipf 0.6:

@@ -18,6 +18,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -44,6 +45,14 @@ final class AbsenceFilters {
   /** A scan starts after one miss per this many bytes: before it repays, to precede a peak. */
   private static final long SCANNED_BYTES_PER_MISS = 128 << 10;
 
+  /** A scan of this many keys takes a few seconds. */
+  private static final int DEFAULT_KEYS_PER_CHECK = 1 << 22;
+
+  /**
+   * With fewer misses since its last check, a scan stops, as when tails have begun to answer them.
+   */
+  private static final int MIN_MISSES_PER_CHECK = 64;
+
   /** Leaves room for three times as many keys. */
   private static final int INITIAL_BYTES_PER_KEY = 3;
 
@@ -63,16 +72,25 @@ final class AbsenceFilters {
 
     /** The misses without a selective filter since the last scan. Confined to the builder. */
     long unfilteredMissCount;
+
+    /** Exceeds the keys that have overfilled a filter. Confined to the builder. */
+    long minKeyCount;
   }
 
   private final Store store;
   private final long maxBytes;
+  private final int keysPerCheck;
   private final Map<Integer, KeySpace> keySpaces = new ConcurrentHashMap<>();
   private final ExecutorService builder =
       Executors.newSingleThreadExecutor(ThreadClass.BACKGROUND.createFactory("key-filters-"));
 
   /** {@code maxBytes} bounds the heap that all filters of {@code store} take. */
   AbsenceFilters(Store store, long maxBytes) {
+    this(store, maxBytes, DEFAULT_KEYS_PER_CHECK);
+  }
+
+  AbsenceFilters(Store store, long maxBytes, int keysPerCheck) {
+    this.keysPerCheck = keysPerCheck;
     this.store = store;
     this.maxBytes = maxBytes;
   }
@@ -131,6 +149,11 @@ final class AbsenceFilters {
         });
   }
 
+  /** Returns a future that completes when the builds that have started have ended. */
+  CompletableFuture<Void> whenBuildsEnd() {
+    return CompletableFuture.runAsync(() -> {}, builder);
+  }
+
   /** Starts no further build, and stops the running one without waiting for it. */
   void stopBuilds() {
     builder.shutdownNow();
@@ -150,7 +173,7 @@ final class AbsenceFilters {
               range,
               Math.max(
                   estimateKeyCount(range, rangeBytes),
-                  previous == null ? 0 : previous.getKeyCount()));
+                  previous == null ? space.minKeyCount : previous.getKeyCount()));
         }
       }
     } catch (StoreException | IllegalStateException e) {
@@ -171,7 +194,16 @@ final class AbsenceFilters {
     space.filter = filter;
     try (StoreView view = store.openScanView();
         StoreIterator entries = view.openIterator(range, Direction.FORWARD)) {
-      while (entries.next()) {
+      long checkedCountdown = space.remainingMissCount.get();
+      for (long scannedCount = 1; entries.next(); scannedCount++) {
+        if (scannedCount % keysPerCheck == 0) {
+          long countdown = space.remainingMissCount.get();
+          space.minKeyCount = filter.isFull() ? 2 * scannedCount : space.minKeyCount;
+          if (filter.isFull() || checkedCountdown - countdown < MIN_MISSES_PER_CHECK) {
+            space.filter = null;
+          }
+          checkedCountdown = countdown;
+        }
         if (space.filter == null || builder.isShutdown()) {
           return;
         }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 final class AbsenceFiltersTest {
@@ -85,6 +87,20 @@ final class AbsenceFiltersTest {
 
     assertThat(store.getAll(List.of(encodeKey(700), encodeKey(1), encodeKey(701), encodeKey(1001))))
         .containsExactly(null, Bytes.of(1), null, Bytes.of(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, false", "1000, true"})
+  void longBuildStopsWithTheMisses(int keysPerCheck, boolean isBuilt) {
+    writeKeys(store, 0);
+    AbsenceFilters filters = new AbsenceFilters(store, 1 << 20, keysPerCheck);
+    for (long count = 1; count <= AbsenceFilters.MIN_MISS_COUNT; count++) {
+      filters.recordMiss(encodeKey(-count));
+    }
+    filters.whenBuildsEnd().join();
+    filters.stopBuilds();
+
+    assertThat(filters.excludesKey(encodeKey(-1))).isEqualTo(isBuilt);
   }
 
   private void awaitSelectiveFilter() {
