@@ -21,7 +21,7 @@ class QueryTemplateTest extends ClusterTestBase {
       """
       CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN positive AS int CHECK (VALUE > 0);
       CREATE TABLE items (id int PRIMARY KEY, amount numeric(6, 2), code char(3), name varchar(4), day date,
-        seen timestamptz, mood mood, size positive, ratio float8);
+        seen timestamptz, mood mood, size positive, ratio float8, term interval day);
       CREATE INDEX ON items (day) WHERE name = 'a';
       INSERT INTO items SELECT n, n, 'a', CASE WHEN n % 2 = 0 THEN 'a' ELSE 'b' END, date '2026-01-01' + n,
         timestamptz '2026-01-01 UTC' + n * interval '1 day', 'a', 1, n / 2.0 FROM generate_series(0, 5) n;
@@ -62,6 +62,7 @@ class QueryTemplateTest extends ClusterTestBase {
           "UPDATE items SET amount = amount - {number} WHERE id = {digit} RETURNING amount",
           "UPDATE items SET name = {text} WHERE id = {number} RETURNING name",
           "UPDATE items SET size = {number} WHERE id = {digit} RETURNING size",
+          "UPDATE items SET term = '{digit}' WHERE id = {digit} RETURNING term",
           "UPDATE items SET code = {text} WHERE id = {digit} RETURNING code",
           "INSERT INTO items (id, day) VALUES ({digit} + 5, {time}), (7 + {digit}, {time}) ON CONFLICT DO NOTHING RETURNING id, day",
           "SET application_name = 'x'; UPDATE items SET ratio = {number} WHERE id = {digit}; SELECT ratio FROM items WHERE id = {digit}");

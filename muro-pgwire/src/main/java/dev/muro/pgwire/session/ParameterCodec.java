@@ -15,6 +15,7 @@ import dev.muro.types.format.Utf8;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import dev.muro.types.TypeKind;
 
 /** Maps the parameter types and values of Parse and Bind messages to those of the engine. */
 final class ParameterCodec {
@@ -57,12 +58,16 @@ final class ParameterCodec {
     return values;
   }
 
-  /** Returns whether values of {@code types} are parsed without the catalog and its checks. */
+  /**
+   * Returns whether values of {@code types} are parsed without the catalog and its checks, and
+   * without their column's modifier, which gives the unit of an interval such as {@code '3'}.
+   */
   static boolean areSelfContained(List<SqlType> types) {
     for (SqlType type : types) {
       if (type.containsDomain()
           || type.rowType() != null
           || type.kind().isArray()
+          || type.kind() == TypeKind.INTERVAL
           || type.kind().isNamedOid()) {
         return false;
       }
