@@ -44,6 +44,11 @@ public record Catalog(
    */
   public static final int FIRST_RESERVED_KEY_SPACE = 1 << 30;
 
+  /** Lets {@link #listObjects} take constant time. */
+  public Catalog {
+    objects = SchemaObjectList.of(objects);
+  }
+
   /**
    * The {@code nextKeySpaceId} of a cluster that is being restored, which admits no schema change.
    */
@@ -108,13 +113,7 @@ public record Catalog(
 
   /** Returns the objects of {@code type}, in order of their last change. */
   public <T extends SchemaObject> List<T> listObjects(Class<T> type) {
-    List<T> matches = new ArrayList<>();
-    for (SchemaObject object : objects) {
-      if (type.isInstance(object)) {
-        matches.add(type.cast(object));
-      }
-    }
-    return Collections.unmodifiableList(matches);
+    return SchemaObjectList.of(objects).listByType(type);
   }
 
   public Optional<SequenceDescriptor> findSequence(String name) {

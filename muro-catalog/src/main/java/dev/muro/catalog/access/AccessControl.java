@@ -77,14 +77,10 @@ public record AccessControl(
     }
   }
 
-  /** Takes constant time, since {@link #storeIn} makes it the first object. */
+  /** Takes constant time. */
   public static AccessControl of(Catalog catalog) {
-    for (SchemaObject object : catalog.objects()) {
-      if (object instanceof SchemaObject.Access(AccessControl access)) {
-        return access;
-      }
-    }
-    return INITIAL;
+    List<SchemaObject.Access> stored = catalog.listObjects(SchemaObject.Access.class);
+    return stored.isEmpty() ? INITIAL : stored.getFirst().control();
   }
 
   public Catalog storeIn(Catalog catalog) {
