@@ -1,10 +1,10 @@
 package dev.muro.catalog;
 
 import java.util.AbstractList;
-import java.util.RandomAccess;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.RandomAccess;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The immutable objects of a {@link Catalog}, which remembers those of each type. Thread-safe. */
 final class SchemaObjectList extends AbstractList<SchemaObject> implements RandomAccess {

@@ -24,6 +24,23 @@ public record NameString(@Nullable String schema, String name) {
         : new NameString(parts.size() == 2 ? parts.getFirst() : null, parts.getLast());
   }
 
+  /**
+   * Returns {@code text} without the database of {@code database.schema.name}. Fails with 0A000 if
+   * that is not {@code currentDatabase}.
+   */
+  public static String removeDatabase(String text, @Nullable String currentDatabase) {
+    List<String> parts = Identifiers.trySplitList(text, '.');
+    if (parts == null || parts.size() != 3) {
+      return text;
+    }
+    if (!parts.getFirst().equals(currentDatabase)) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cross-database references are not implemented: \"" + text + "\"");
+    }
+    return new NameString(parts.get(1), parts.getLast()).toSql();
+  }
+
   public String toSql() {
     return (schema == null ? "" : Identifiers.quoteIfNeeded(schema) + ".")
         + Identifiers.quoteIfNeeded(name);

@@ -15,8 +15,8 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the input of one COPY FROM STDIN into typed rows, holding one record at a time. */
-public final class CopyParser {
+/** Parses the text and CSV formats. */
+public final class CopyParser implements CopyInputParser {
   private static final int MAX_QUOTED_FIELD_LENGTH = 100;
 
   private final String tableName;
@@ -57,9 +57,7 @@ public final class CopyParser {
     this.splitter = new RecordSplitter(statement.options(), this::acceptRecord);
   }
 
-  /**
-   * Parses the remaining bytes of {@code chunk}, a heap buffer, and passes its rows to the sink.
-   */
+  @Override
   public void acceptChunk(ByteBuffer chunk) {
     parseInput(
         () ->
@@ -69,7 +67,7 @@ public final class CopyParser {
                 chunk.arrayOffset() + chunk.limit()));
   }
 
-  /** Ends the input, finishes the sink and returns the number of rows. */
+  @Override
   public long finish() {
     parseInput(splitter::finish);
     if (isAtFirstRecord && options.header() == CopyOptions.Header.MATCH) {
@@ -82,7 +80,7 @@ public final class CopyParser {
     return rowCount - sink.getSkippedRowCount();
   }
 
-  /** Describes where {@code error} arose, such as {@code COPY t, line 3, column id: "x"}. */
+  @Override
   public String describeErrorLocation(MuroException error) {
     SqlState state = error.getSqlState();
     if (isInSink) {

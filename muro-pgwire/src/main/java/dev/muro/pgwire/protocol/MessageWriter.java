@@ -126,23 +126,23 @@ public final class MessageWriter {
     return new DataRowWriter(buffer, columns, formats, timeZone, maxBufferedBytes);
   }
 
-  public void writeCopyInResponse(int columnCount) {
-    writeCopyResponse('G', columnCount);
+  public void writeCopyInResponse(int columnCount, boolean isBinary) {
+    writeCopyResponse('G', columnCount, isBinary ? 1 : 0);
   }
 
-  /** Writes CopyOutResponse for {@code columnCount} columns in text format. */
-  public void writeCopyOutResponse(int columnCount) {
-    writeCopyResponse('H', columnCount);
+  /** Writes CopyOutResponse for {@code columnCount} columns. */
+  public void writeCopyOutResponse(int columnCount, boolean isBinary) {
+    writeCopyResponse('H', columnCount, isBinary ? 1 : 0);
   }
 
   public void writeCopyData(byte[] data) {
     buffer.beginMessage('d').putBytes(data).endMessage();
   }
 
-  private void writeCopyResponse(char type, int columnCount) {
-    buffer.beginMessage(type).putByte(0).putShort(columnCount);
+  private void writeCopyResponse(char type, int columnCount, int formatCode) {
+    buffer.beginMessage(type).putByte(formatCode).putShort(columnCount);
     for (int index = 0; index < columnCount; index++) {
-      buffer.putShort(0);
+      buffer.putShort(formatCode);
     }
     buffer.endMessage();
   }

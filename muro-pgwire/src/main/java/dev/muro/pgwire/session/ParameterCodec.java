@@ -7,6 +7,7 @@ import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.format.BinaryFormat;
@@ -15,7 +16,6 @@ import dev.muro.types.format.Utf8;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.types.TypeKind;
 
 /** Maps the parameter types and values of Parse and Bind messages to those of the engine. */
 final class ParameterCodec {

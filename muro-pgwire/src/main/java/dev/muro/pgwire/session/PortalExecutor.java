@@ -3,8 +3,9 @@ package dev.muro.pgwire.session;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.copy.BinaryCopyFormatter;
 import dev.muro.pgwire.copy.CopyFormatter;
-import dev.muro.pgwire.copy.CopyParser;
+import dev.muro.pgwire.copy.CopyInputParser;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.EngineTransaction;
@@ -474,14 +475,26 @@ final class PortalExecutor {
     }
   }
 
+  private long sendBinaryCopy(List<ResultColumn> columns, StatementResult rows) {
+    BinaryCopyFormatter formatter = new BinaryCopyFormatter(columns);
+    writer.writeCopyOutResponse(columns.size(), /* isBinary= */ true);
+    long rowCount = writeRows(rows, 0, row -> writer.writeCopyData(formatter.formatRow(row)));
+    writer.writeCopyData(formatter.formatTrailer());
+    writer.writeEmptyMessage(MessageWriter.EmptyMessage.COPY_DONE);
+    return rowCount;
+  }
+
   private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {
+    if (options.isBinary()) {
+      return sendBinaryCopy(columns, rows);
+    }
     List<String> names = columns.stream().map(ResultColumn::name).toList();
     CopyFormatter formatter =
         new CopyFormatter(
             options,
             options.forceQuote().resolveIndexes(names),
             transactions.getState().settings().getTimeZone());
-    writer.writeCopyOutResponse(columns.size());
+    writer.writeCopyOutResponse(columns.size(), /* isBinary= */ false);
     if (options.header() != CopyOptions.Header.ABSENT) {
       writer.writeCopyData(formatter.formatHeader(names));
     }
@@ -494,9 +507,9 @@ final class PortalExecutor {
   private long receiveCopy(Statement.CopyFrom copy, CopySink sink, EvaluationContext context) {
     transactions.releaseOutput();
     batch.prepareForCopy();
-    writer.writeCopyInResponse(sink.getColumns().size());
+    writer.writeCopyInResponse(sink.getColumns().size(), copy.options().isBinary());
     writer.flush();
-    CopyParser parser = new CopyParser(copy, sink, context);
+    CopyInputParser parser = CopyInputParser.create(copy, sink, context);
     try {
       while (receiveCopyMessage(parser)) {
         cancellation.throwIfCancelled();
@@ -508,7 +521,7 @@ final class PortalExecutor {
   }
 
   /** Returns false at the end of the input. */
-  private boolean receiveCopyMessage(CopyParser parser) {
+  private boolean receiveCopyMessage(CopyInputParser parser) {
     FrontendMessage message = reader.readMessage();
     switch (message) {
       case FrontendMessage.CopyData(ByteBuffer data) -> parser.acceptChunk(data);

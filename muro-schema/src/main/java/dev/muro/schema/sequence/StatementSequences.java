@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.SuspendedCounter;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.Bytes;
 import dev.muro.schema.sequence.SequenceProtocol.Grant;
 import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
@@ -120,6 +121,12 @@ public final class StatementSequences implements SequenceAccess {
     Catalog catalog = catalogs.get();
     LongNames names = new LongNames(catalog);
     String table = catalog.containsName(tableName) ? tableName : names.resolveIdentifier(tableName);
+    if (catalog.views().containsKey(table)) {
+      // A view owns no sequence, but the column must exist.
+      var _ =
+          SecuredObject.ofTable(table).getColumnIndex(catalog, names.resolveIdentifier(columnName));
+      return null;
+    }
     return catalog
         .findOwnedSequence(
             table, catalog.getTable(table).getColumnIndex(names.resolveIdentifier(columnName)))

@@ -9,7 +9,6 @@ import java.util.List;
 /**
  * The options of COPY, validated, with the format's defaults filled in.
  *
- * @param csv true for the CSV format, false for the text format
  * @param nullText the unquoted field that means NULL
  * @param quote the CSV quote character
  * @param escape the CSV escape character
@@ -18,7 +17,7 @@ import java.util.List;
  * @param forceNull the columns in which a quoted {@code nullText} is NULL too
  */
 public record CopyOptions(
-    boolean csv,
+    Format format,
     char delimiter,
     String nullText,
     Header header,
@@ -31,7 +30,7 @@ public record CopyOptions(
   /** The text format with its defaults. */
   public static final CopyOptions TEXT =
       new CopyOptions(
-          false,
+          Format.TEXT,
           '\t',
           "\\N",
           Header.ABSENT,
@@ -41,6 +40,21 @@ public record CopyOptions(
           ColumnSelection.NONE,
           ColumnSelection.NONE,
           ColumnSelection.NONE);
+
+  /** The binary format has no other option. */
+  public enum Format {
+    TEXT,
+    CSV,
+    BINARY
+  }
+
+  public boolean csv() {
+    return format == Format.CSV;
+  }
+
+  public boolean isBinary() {
+    return format == Format.BINARY;
+  }
 
   /** Whether the first line has the column names, and whether those are checked. */
   public enum Header {

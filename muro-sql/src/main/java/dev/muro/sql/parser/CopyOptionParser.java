@@ -121,14 +121,18 @@ final class CopyOptionParser {
         throw SqlErrors.createUnsupported("COPY option " + name);
       }
     }
-    String format = options.getOrDefault("format", "text");
-    boolean csv =
-        switch (format) {
-          case "csv" -> true;
-          case "text" -> false;
-          case "binary" -> throw SqlErrors.createUnsupported("COPY format binary");
-          default -> throw createInvalidOption("COPY format \"" + format + "\" not recognized");
+    String formatName = options.getOrDefault("format", "text");
+    CopyOptions.Format format =
+        switch (formatName) {
+          case "csv" -> CopyOptions.Format.CSV;
+          case "text" -> CopyOptions.Format.TEXT;
+          case "binary" -> CopyOptions.Format.BINARY;
+          default -> throw createInvalidOption("COPY format \"" + formatName + "\" not recognized");
         };
+    if (format == CopyOptions.Format.BINARY) {
+      checkBinaryOptions(options, isInput);
+    }
+    boolean csv = format == CopyOptions.Format.CSV;
     if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED, "COPY QUOTE and ESCAPE require CSV mode");
@@ -144,7 +148,7 @@ final class CopyOptionParser {
       throw createInvalidOption("COPY delimiter must not appear in the NULL specification");
     }
     return new CopyOptions(
-        csv,
+        format,
         delimiter,
         nullText,
         parseHeader(options.getOrDefault("header", "false"), isInput),
@@ -154,6 +158,16 @@ final class CopyOptionParser {
         getSelection("force_quote", csv && !isInput, "TO"),
         getSelection("force_not_null", csv && isInput, "FROM"),
         getSelection("force_null", csv && isInput, "FROM"));
+  }
+
+  private static void checkBinaryOptions(Map<String, String> options, boolean isInput) {
+    if (options.containsKey("delimiter") || options.containsKey("null")) {
+      throw SqlErrors.createSyntaxError("cannot specify DELIMITER or NULL in BINARY mode");
+    }
+    if (parseHeader(options.getOrDefault("header", "false"), isInput) != Header.ABSENT) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot specify HEADER in BINARY mode");
+    }
   }
 
   private static char getCharacter(Map<String, String> options, String name, char defaultValue) {

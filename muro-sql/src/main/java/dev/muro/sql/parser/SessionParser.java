@@ -1,12 +1,19 @@
 package dev.muro.sql.parser;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
+import dev.muro.types.Interval;
 import dev.muro.types.SessionValues;
+import dev.muro.types.SqlType;
+import dev.muro.types.format.TextFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +112,7 @@ final class SessionParser {
       return new Statement.SetTransaction(parseTransactionModes(), false);
     }
     if (tokens.accept("time", "zone")) {
-      tokens.rejectUnsupported("interval");
-      return new Statement.SetVariable(
-          "timezone", tokens.accept("local") ? null : parseValues(), local);
+      return new Statement.SetVariable("timezone", parseTimeZone(), local);
     }
     if (tokens.accept("names")) {
       return new Statement.SetVariable("client_encoding", parseValues(), local);
@@ -121,6 +126,31 @@ final class SessionParser {
     }
     return new Statement.SetVariable(
         name, name.equals("search_path") ? parseSearchPath() : parseValues(), local);
+  }
+
+  private @Nullable String parseTimeZone() {
+    if (!tokens.accept("interval")) {
+      return tokens.accept("local") ? null : parseValues();
+    }
+    String text = tokens.expectKind(Kind.STRING);
+    boolean hasMinutes = tokens.accept("hour", "to", "minute");
+    boolean hasOnlyHours = !hasMinutes && tokens.accept("hour");
+    // A lone number has the unit of the last field.
+    String unit =
+        !text.matches("\\s*[-+]?[0-9.]+\\s*")
+            ? ""
+            : hasMinutes ? " minutes" : hasOnlyHours ? " hours" : "";
+    if (!(TextFormat.parse(text + unit, SqlType.INTERVAL, EvaluationContext.EMPTY)
+            instanceof Interval offset)
+        || offset.months() != 0
+        || offset.days() != 0) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the time zone interval \"" + text + "\" must have no months or days");
+    }
+    long minutes = TimeUnit.MICROSECONDS.toMinutes(offset.micros());
+    return String.format(
+        Locale.ROOT, "%.3f", (hasOnlyHours ? minutes - minutes % 60 : minutes) / 60.0);
   }
 
   private @Nullable String parseValues() {

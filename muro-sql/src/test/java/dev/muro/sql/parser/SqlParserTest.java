@@ -65,7 +65,7 @@ class SqlParserTest {
         .map(statement -> ((Statement.CopyFrom) statement).options())
         .containsOnly(
             new CopyOptions(
-                true,
+                CopyOptions.Format.CSV,
                 ';',
                 "",
                 CopyOptions.Header.PRESENT,

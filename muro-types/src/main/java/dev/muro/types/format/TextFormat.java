@@ -230,7 +230,9 @@ public final class TextFormat {
           "a cast of the name \"" + text + "\" to " + kind.getSqlName() + " is not supported here");
     }
     String name =
-        text.strip().toLowerCase(Locale.ROOT).replaceAll("^pg_catalog\\.|\\([0-9, ]*\\)|\"", "");
+        text.strip()
+            .toLowerCase(Locale.ROOT)
+            .replaceAll("^\"?pg_catalog\"?\\.|\\([0-9, ]*\\)|\"", "");
     return NamedOid.of(SqlType.resolveName(name, List.of()).getOid(), kind);
   }
 }

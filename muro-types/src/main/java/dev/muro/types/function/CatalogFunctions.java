@@ -16,6 +16,7 @@ import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceAccess;
+import dev.muro.types.SessionValues;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
@@ -258,7 +259,9 @@ public final class CatalogFunctions {
   private static NamedOid getObject(
       Object[] values, SearchPath inputPath, EvaluationContext context) {
     TypeKind kind = TypeKind.valueOf((String) values[0]);
-    String text = (String) values[1];
+    String text =
+        NameString.removeDatabase(
+            (String) values[1], context.getSettings().get(SessionValues.DATABASE));
     NameString name = NameString.tryParse(text);
     if (name != null) {
       checkSchemaExists(name, context);

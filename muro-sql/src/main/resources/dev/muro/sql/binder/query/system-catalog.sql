@@ -16,7 +16,8 @@ CREATE VIEW pg_catalog.pg_class AS
   FROM muro_catalog.relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
-  SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum, atttypmod,
+  SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum,
+    CASE WHEN format_type(atttypid, NULL) LIKE '%[]' THEN 1 ELSE 0 END attndims, atttypmod,
     CASE attlen WHEN -1 THEN 'x' ELSE 'p' END::"char" attstorage, ''::"char" attcompression, attnotnull,
     default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, atttypid = 0 attisdropped, true attislocal,
     0 attinhcount, 0::oid attcollation, attacl, NULL::text[] attoptions, 'i'::"char" attalign, NULL::text[] attfdwoptions,
@@ -139,6 +140,27 @@ CREATE VIEW pg_catalog.pg_extension AS
     NULL::oid[] extconfig, NULL::text[] extcondition
   UNION ALL SELECT oid, extname, 10, 2200, true, extversion, NULL, NULL FROM muro_catalog.extensions;
 
+CREATE VIEW pg_catalog.pg_available_extensions AS
+  SELECT name, default_version, extversion installed_version, comment
+  FROM (VALUES ('plpgsql'::name, '1.0', 'PL/pgSQL procedural language'), ('pgcrypto', '1.3', 'cryptographic functions'),
+    ('pg_trgm', '1.6', 'text similarity measurement and index searching based on trigrams'),
+    ('uuid-ossp', '1.1', 'generate universally unique identifiers (UUIDs)')) e (name, default_version, comment)
+  LEFT JOIN pg_catalog.pg_extension ON extname = name;
+
+CREATE VIEW pg_catalog.pg_available_extension_versions AS
+  SELECT name, default_version version, installed_version IS NOT NULL installed, true superuser, true trusted,
+    name <> 'plpgsql' relocatable, CASE name WHEN 'plpgsql' THEN 'pg_catalog'::name END "schema", NULL::name[] requires, comment
+  FROM pg_catalog.pg_available_extensions;
+
+-- Libraries use these two to find names. They have no counters.
+
+CREATE VIEW pg_catalog.pg_statio_all_tables AS
+  SELECT oid relid, schema_name schemaname, relname FROM muro_catalog.relations WHERE relkind = 'r';
+
+CREATE VIEW pg_catalog.pg_stat_user_indexes AS
+  SELECT indrelid relid, indexrelid, t.schema_name schemaname, t.relname, i.relname indexrelname
+  FROM muro_catalog.indexes JOIN muro_catalog.relations t ON t.oid = indrelid JOIN muro_catalog.relations i ON i.oid = indexrelid;
+
 -- The catalogs of features that Muro lacks are empty.
 
 CREATE VIEW pg_catalog.pg_inherits AS SELECT inhrelid, inhparent, 1 inhseqno, false inhdetachpending FROM muro_catalog.partitions;
@@ -209,10 +231,18 @@ CREATE VIEW information_schema.columns AS
     CASE WHEN typname = 'date' THEN 0 WHEN typcategory = 'T' THEN 6 WHEN typcategory = 'D' THEN coalesce(nullif(base_type_modifier, -1), 6) END datetime_precision,
     domain_schema, domain_name, CASE WHEN is_user_type THEN t.schema_name ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar(3) is_identity,
-    CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated
+    CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation,
+    seqstart::varchar identity_start, seqincrement::varchar identity_increment, seqmax::varchar identity_maximum,
+    seqmin::varchar identity_minimum, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) identity_cycle,
+    'NEVER'::varchar is_generated, NULL::varchar generation_expression, NULL::name character_set_name, NULL::name collation_name
   FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = base_type_oid
   LEFT JOIN (SELECT oid, schema_name domain_schema, typname domain_name, typnotnull domain_not_null FROM muro_catalog.types) d ON d.oid = domain_oid
+<<<<<<< HEAD
   WHERE relkind IN ('r', 'p', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
+=======
+  LEFT JOIN muro_catalog.sequences s ON s.is_identity AND s.owner_oid = attrelid AND s.owner_column = attnum
+  WHERE relkind IN ('r', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
+>>>>>>> de82ff64 (Add binary COPY, and what Sequelize, TypeORM and drizzle-kit query)
 
 CREATE VIEW information_schema.domains AS
   SELECT current_database() domain_catalog, schema_name domain_schema, typname domain_name,
@@ -223,10 +253,31 @@ CREATE VIEW information_schema.domains AS
 CREATE VIEW information_schema.table_constraints AS
   SELECT current_database() constraint_catalog, schema_name constraint_schema, conname constraint_name,
     current_database() table_catalog, schema_name table_schema, relname table_name,
+<<<<<<< HEAD
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
   FROM (SELECT conname, contype, conrelid FROM muro_catalog.constraints
     UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid FROM muro_catalog.columns WHERE attnotnull) c
   JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind IN ('r', 'p') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+=======
+    CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type,
+    CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END::varchar(3) is_deferrable,
+    CASE WHEN condeferred THEN 'YES' ELSE 'NO' END::varchar(3) initially_deferred
+  FROM (SELECT conname, contype, conrelid, condeferrable, condeferred FROM muro_catalog.constraints
+    UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid, false, false FROM muro_catalog.columns WHERE attnotnull) c
+  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r' AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+>>>>>>> de82ff64 (Add binary COPY, and what Sequelize, TypeORM and drizzle-kit query)
+    OR has_any_column_privilege(r.oid, 'INSERT, UPDATE, REFERENCES'));
+
+CREATE VIEW information_schema.referential_constraints AS
+  SELECT current_database() constraint_catalog, r.schema_name constraint_schema, c.conname constraint_name,
+    CASE WHEN u.conname IS NOT NULL THEN current_database() END unique_constraint_catalog,
+    CASE WHEN u.conname IS NOT NULL THEN t.schema_name END unique_constraint_schema, u.conname unique_constraint_name,
+    'NONE'::varchar match_option,
+    (ARRAY['NO ACTION', 'RESTRICT', 'CASCADE', 'SET NULL', 'SET DEFAULT'])[strpos('arcnd', c.confupdtype::text)]::varchar update_rule,
+    (ARRAY['NO ACTION', 'RESTRICT', 'CASCADE', 'SET NULL', 'SET DEFAULT'])[strpos('arcnd', c.confdeltype::text)]::varchar delete_rule
+  FROM muro_catalog.constraints c JOIN muro_catalog.relations r ON r.oid = c.conrelid JOIN muro_catalog.relations t ON t.oid = c.confrelid
+  LEFT JOIN muro_catalog.constraints u ON u.conindid = c.conindid AND u.contype IN ('p', 'u')
+  WHERE c.contype = 'f' AND (pg_has_role(r.relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
     OR has_any_column_privilege(r.oid, 'INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.key_column_usage AS
