@@ -26,6 +26,11 @@ public interface StateMachine {
     return true;
   }
 
+  /** Names, for the node's log, what {@link #canApply} waits for. */
+  default String describeApplyDelay() {
+    return "its state machine";
+  }
+
   void applyConfiguration(long index, long term, Configuration configuration);
 
   /** Applies the entry that starts a term. It must advance the durable index like any other. */

@@ -367,6 +367,11 @@ public final class Leader implements RoleState {
             .anyMatch(replicator -> replicator != null && replicator.isRestarting(nowNanos));
   }
 
+  /** Returns the fastest quorum's round trip without queueing, or {@code Long.MAX_VALUE}. */
+  public long computeQuorumRoundTripNanos() {
+    return computeQuorumDelayNanos(Replicator::getRoundTripNanos);
+  }
+
   /** Returns the lowest delay that a quorum does not exceed. This node's own is 0. */
   private long computeQuorumDelayNanos(ToLongFunction<Replicator> delayNanosOf) {
     return -Quorums.computeQuorumValue(

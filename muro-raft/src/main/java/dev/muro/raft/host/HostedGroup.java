@@ -54,6 +54,7 @@ final class HostedGroup implements RaftGroup {
   private final LogReader reader;
   private final LeadershipConfirmations confirmations;
   private final ApplySchedule applySchedule = new ApplySchedule();
+  private final CommitStall stall = new CommitStall();
 
   /** Committed entries that {@link #reader} has returned, and that no turn has reached yet. */
   private final ArrayDeque<Entry> polledEntries = new ArrayDeque<>();
@@ -119,6 +120,7 @@ final class HostedGroup implements RaftGroup {
     }
     replica.handleTick(heartbeatDue);
     applySchedule.handleTick(replica.getCommitIndex());
+    stall.reportIfEnded(this, host);
     if (hasEntriesToApply()) {
       scheduleFlush();
     }

@@ -187,6 +187,11 @@ public final class HostedReplica implements Replica, StateMachine {
         && getStateMachine().mayApply(getAppliedIndex() + 1);
   }
 
+  @Override
+  public String describeApplyDelay() {
+    return context.store().hasCapacity(0) ? "a mirror or a disk read" : "the store's buffer";
+  }
+
   private void applyMerge(
       long index, long term, GroupDescriptor source, GroupDescriptor merged, WriteBatch batch) {
     if (hasRows() && host.holdsReplica(source)) {
