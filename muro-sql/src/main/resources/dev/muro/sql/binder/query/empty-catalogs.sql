@@ -15,11 +15,7 @@ CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
 CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, hasindexes bool, ispopulated bool, definition text);
 CREATE TABLE pg_operator (oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind text, oprleft oid, oprright oid, oprresult oid, oprcode oid);
 CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
-<<<<<<< HEAD
-=======
-CREATE TABLE pg_partitioned_table (partrelid oid, partstrat text, partclass oid[]);
 CREATE TABLE pg_policies (schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, qual text, with_check text);
->>>>>>> de82ff64 (Add binary COPY, and what Sequelize, TypeORM and drizzle-kit query)
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text);
 CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
   pubtruncate bool, pubviaroot bool);

@@ -155,7 +155,7 @@ CREATE VIEW pg_catalog.pg_available_extension_versions AS
 -- Libraries use these two to find names. They have no counters.
 
 CREATE VIEW pg_catalog.pg_statio_all_tables AS
-  SELECT oid relid, schema_name schemaname, relname FROM muro_catalog.relations WHERE relkind = 'r';
+  SELECT oid relid, schema_name schemaname, relname FROM muro_catalog.relations WHERE relkind IN ('r', 'p');
 
 CREATE VIEW pg_catalog.pg_stat_user_indexes AS
   SELECT indrelid relid, indexrelid, t.schema_name schemaname, t.relname, i.relname indexrelname
@@ -237,12 +237,8 @@ CREATE VIEW information_schema.columns AS
     'NEVER'::varchar is_generated, NULL::varchar generation_expression, NULL::name character_set_name, NULL::name collation_name
   FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = base_type_oid
   LEFT JOIN (SELECT oid, schema_name domain_schema, typname domain_name, typnotnull domain_not_null FROM muro_catalog.types) d ON d.oid = domain_oid
-<<<<<<< HEAD
-  WHERE relkind IN ('r', 'p', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
-=======
   LEFT JOIN muro_catalog.sequences s ON s.is_identity AND s.owner_oid = attrelid AND s.owner_column = attnum
-  WHERE relkind IN ('r', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
->>>>>>> de82ff64 (Add binary COPY, and what Sequelize, TypeORM and drizzle-kit query)
+  WHERE relkind IN ('r', 'p', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.domains AS
   SELECT current_database() domain_catalog, schema_name domain_schema, typname domain_name,
@@ -253,19 +249,12 @@ CREATE VIEW information_schema.domains AS
 CREATE VIEW information_schema.table_constraints AS
   SELECT current_database() constraint_catalog, schema_name constraint_schema, conname constraint_name,
     current_database() table_catalog, schema_name table_schema, relname table_name,
-<<<<<<< HEAD
-    CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
-  FROM (SELECT conname, contype, conrelid FROM muro_catalog.constraints
-    UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid FROM muro_catalog.columns WHERE attnotnull) c
-  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind IN ('r', 'p') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
-=======
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type,
     CASE WHEN condeferrable THEN 'YES' ELSE 'NO' END::varchar(3) is_deferrable,
     CASE WHEN condeferred THEN 'YES' ELSE 'NO' END::varchar(3) initially_deferred
   FROM (SELECT conname, contype, conrelid, condeferrable, condeferred FROM muro_catalog.constraints
     UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid, false, false FROM muro_catalog.columns WHERE attnotnull) c
-  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r' AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
->>>>>>> de82ff64 (Add binary COPY, and what Sequelize, TypeORM and drizzle-kit query)
+  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind IN ('r', 'p') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
     OR has_any_column_privilege(r.oid, 'INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.referential_constraints AS
