@@ -4,6 +4,7 @@ import static dev.muro.server.TestCluster.executeSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Membership;
 import dev.muro.server.membership.ClusterCreation;
@@ -40,6 +41,21 @@ class UnfinalizedUpgradeTest {
       }
     }
     assertThat(hasIngestedFile).isTrue();
+  }
+
+  @Test
+  void onlyAnIndexThatStoresNoColumnsMayHaveInclude() throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 9);
+        Connection connection = cluster.connect(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE notes (id int PRIMARY KEY, rank int, body text)",
+          "CREATE UNIQUE INDEX ON notes (rank) INCLUDE (body)");
+
+      assertThatThrownBy(
+              () -> executeSql(connection, "CREATE INDEX ON notes (body) INCLUDE (rank)"))
+          .hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
   }
 
   @Test
