@@ -79,6 +79,10 @@ class AllocatorNodeTest {
         .filteredOn(move -> move.decision().action() instanceof Action.Reassign)
         .extracting(MoveRecord::realizedGain)
         .allMatch(gain -> gain != null && gain > 0);
+    assertThat(listMoves())
+        .filteredOn(move -> move.decision().action() instanceof Action.Reassign)
+        .extracting(MoveRecord::latency)
+        .allMatch(latency -> latency != null && latency.afterMillis() < latency.beforeMillis() / 2);
     assertAcknowledgedKeysExist();
     SimulatedDatabase.Node node = database.getNodeAt(CLIENT_SITE);
     FragmentView view =

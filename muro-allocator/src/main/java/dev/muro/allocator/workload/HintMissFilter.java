@@ -58,7 +58,9 @@ public final class HintMissFilter {
         .map(
             sample ->
                 new OperationSample(
-                    sample.weight(), sample.accesses().stream().filter(isKept).toList()))
+                    sample.weight(),
+                    sample.accesses().stream().filter(isKept).toList(),
+                    sample.latencyMicros()))
         .toList();
   }
 
