@@ -24,6 +24,9 @@ public record MergedReader(
     implements StoreReader {
   @Override
   public @Nullable Bytes get(Bytes key) {
+    if (manifest.getEmptyKeySpaces().containsKey(key)) {
+      return null;
+    }
     while (true) {
       SegmentSet set = manifest.getSet();
       Extent extent = set.findExtent(key);
@@ -61,6 +64,9 @@ public record MergedReader(
 
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
+    if (manifest.getEmptyKeySpaces().containsRange(range)) {
+      return EmptyKeySpaces.createIterator();
+    }
     while (true) {
       SegmentSet set = manifest.getSet();
       StoreIterator iterator = tryOpenIterator(set, database, range, direction, mayBlock);

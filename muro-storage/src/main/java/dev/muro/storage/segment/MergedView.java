@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /** A snapshot of RocksDB on top of the segments of that time, whose files it keeps. */
 public final class MergedView implements StoreView {
   private final SegmentSet set;
+  private final EmptyKeySpaces emptyKeySpaces;
   private final StoreView database;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
-  private MergedView(SegmentSet set, StoreView database) {
+  private MergedView(SegmentSet set, EmptyKeySpaces emptyKeySpaces, StoreView database) {
+    this.emptyKeySpaces = emptyKeySpaces;
     this.set = set;
     this.database = database;
   }
@@ -29,12 +31,12 @@ public final class MergedView implements StoreView {
       SegmentSet set = manifest.acquireSet();
       MergedView view;
       try {
-        view = new MergedView(set, snapshotOpener.get());
+        view = new MergedView(set, manifest.getEmptyKeySpaces(), snapshotOpener.get());
       } catch (RuntimeException e) {
         set.release();
         throw e;
       }
-      if (manifest.isCurrent(set)) {
+      if (manifest.isCurrent(set) && view.emptyKeySpaces.equals(manifest.getEmptyKeySpaces())) {
         return view;
       }
       view.close();
@@ -63,6 +65,9 @@ public final class MergedView implements StoreView {
 
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
+    if (emptyKeySpaces.containsRange(range)) {
+      return EmptyKeySpaces.createIterator();
+    }
     StoreIterator iterator = MergedReader.tryOpenIterator(set, database, range, direction, true);
     if (iterator == null) {
       throw createClosedError();

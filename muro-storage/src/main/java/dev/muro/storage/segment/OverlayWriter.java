@@ -3,8 +3,10 @@ package dev.muro.storage.segment;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.storage.Direction;
 import dev.muro.storage.FileSync;
 import dev.muro.storage.StoreException;
+import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.buffer.NetWrites;
@@ -165,6 +167,9 @@ public final class OverlayWriter {
         finishKeySpace();
         prefix = Arrays.copyOfRange(data, keyOffset, prefixEnd);
         firstKey = Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset));
+        if (manifest.getEmptyKeySpaces().containsKey(firstKey)) {
+          manifest.setEmptyKeySpaces(manifest.getEmptyKeySpaces().withKeySpace(firstKey, false));
+        }
         Span keySpace = Span.ofPrefix(Bytes.wrap(prefix));
         isWatched =
             !set.listExtents(keySpace).isEmpty()
@@ -240,11 +245,42 @@ public final class OverlayWriter {
     }
   }
 
+  /**
+   * Lets reads skip the key space of {@code key} until it is written, if it is empty. Blocking.
+   *
+   * @param viewOpener opens a view of RocksDB and the segments
+   */
+  void markIfEmpty(Bytes key, Supplier<StoreView> viewOpener) {
+    Span keySpace = StoreKeys.getKeySpaceRange(key);
+    // The first check spares the lock, and loads the blocks that the second one reads.
+    if (!EmptyKeySpaces.hasKeySpace(key) || !isEmpty(keySpace, viewOpener)) {
+      return;
+    }
+    lock.lock();
+    try {
+      if (importedRanges.stream().noneMatch(keySpace::overlaps) && isEmpty(keySpace, viewOpener)) {
+        // Writes are inspected from now on.
+        activities = activities == null ? new HashMap<>() : activities;
+        manifest.setEmptyKeySpaces(manifest.getEmptyKeySpaces().withKeySpace(key, true));
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static boolean isEmpty(Span range, Supplier<StoreView> viewOpener) {
+    try (StoreView view = viewOpener.get();
+        StoreIterator entries = view.openIterator(range, Direction.FORWARD)) {
+      return !entries.next();
+    }
+  }
+
   /** Keeps new extents out of {@code ranges} until {@link #endImport}, since it bypasses this. */
   public void beginImport(List<Span> ranges) {
     lock.lock();
     try {
       importedRanges.addAll(ranges);
+      manifest.setEmptyKeySpaces(EmptyKeySpaces.NONE);
       ranges.forEach(this::abandonSeal);
     } finally {
       lock.unlock();

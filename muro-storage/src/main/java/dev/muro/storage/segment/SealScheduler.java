@@ -54,6 +54,9 @@ public final class SealScheduler implements AutoCloseable {
   /** A smaller range stays in RocksDB, where it needs no file of its own. */
   static final long MIN_SEALED_BYTES = 256 << 10;
 
+  /** RocksDB estimates up to this size for a range without entries, by the blocks around it. */
+  private static final long MAX_EMPTY_BYTES = 16 << 10;
+
   /** During a load, a range waits for this size in RocksDB, which is about half a segment. */
   static final long MIN_LOADED_BYTES = 12 << 20;
 
@@ -166,10 +169,18 @@ public final class SealScheduler implements AutoCloseable {
    * load's documents are in the last level already, and wait for its end.
    */
   private void sealGap(Span gap) {
+    if (manifest.getEmptyKeySpaces().containsKey(gap.start())) {
+      return;
+    }
     WriteActivity writes = getRecentWrites(gap);
     if (writes.getSizeBytes() < BUSY_BYTES) {
-      if (sealer.getHost().estimateDatabaseBytes(gap) >= MIN_SEALED_BYTES) {
+      long sizeBytes = sealer.getHost().estimateDatabaseBytes(gap);
+      if (sizeBytes >= MIN_SEALED_BYTES) {
         sealRange(gap, this::isQuiet);
+      } else if (sizeBytes < MAX_EMPTY_BYTES
+          && writes.getSizeBytes() == 0
+          && !manifest.overlapsExtent(StoreKeys.getKeySpaceRange(gap.start()))) {
+        sealer.markIfEmpty(gap.start());
       }
     } else if (!writes.isWide()) {
       Predicate<Span> isDue =

@@ -60,6 +60,9 @@ public final class SegmentManifest implements AutoCloseable {
   private volatile SegmentSet current = new SegmentSet(List.of(), false);
   private volatile boolean isClosed;
 
+  /** The {@link OverlayWriter} removes a key space before RocksDB gets an entry in it. */
+  private volatile EmptyKeySpaces emptyKeySpaces = EmptyKeySpaces.NONE;
+
   /** Creates a manifest that is empty until {@link #loadExtents}. */
   public SegmentManifest(Path directory, SegmentFile.FailureTranslator failures) {
     this.directory = directory;
@@ -151,6 +154,14 @@ public final class SegmentManifest implements AutoCloseable {
   /** Returns the current set, whose files the caller may read only after acquiring it. */
   SegmentSet getSet() {
     return current;
+  }
+
+  EmptyKeySpaces getEmptyKeySpaces() {
+    return emptyKeySpaces;
+  }
+
+  void setEmptyKeySpaces(EmptyKeySpaces newValue) {
+    emptyKeySpaces = newValue;
   }
 
   SegmentSet acquireSet() {

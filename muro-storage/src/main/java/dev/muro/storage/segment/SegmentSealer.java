@@ -85,6 +85,11 @@ public final class SegmentSealer {
     return host;
   }
 
+  /** Lets reads skip the key space of the store key {@code key} for as long as it is empty. */
+  public void markIfEmpty(Bytes key) {
+    writer.markIfEmpty(key, host::openBaseView);
+  }
+
   /**
    * Seals the first entries of {@code range}, a range of newest versions. Returns null if there is
    * nothing to seal, or a deletion, an import, many writes or {@code worker} have prevented it.

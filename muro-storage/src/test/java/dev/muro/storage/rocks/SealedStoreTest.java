@@ -46,6 +46,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,7 +94,7 @@ final class SealedStoreTest {
     }
 
     void runStep() throws Exception {
-      switch (random.nextInt(16)) {
+      switch (random.nextInt(17)) {
         case 0, 1, 2, 3 -> writeRandomBatch();
         case 4, 5, 6, 7, 8 -> sealRange();
         case 9 -> flushStore();
@@ -102,6 +103,7 @@ final class SealedStoreTest {
         case 12 -> importRange();
         case 13 -> removeDeletedData();
         case 14 -> restartAfterCrash();
+        case 15 -> clearKeySpace();
         default -> store.drainBuffer();
       }
       checkReads(store, history.getLast());
@@ -114,10 +116,17 @@ final class SealedStoreTest {
     }
 
     private void writeBatch(int writeCount, int deletionOdds) {
+      boolean deletesRange = deletionOdds > 0 && random.nextInt(4) == 0;
+      writeBatch(
+          deletesRange ? drawRange(random.nextBoolean() ? 30 : 600) : null,
+          writeCount,
+          deletionOdds);
+    }
+
+    private void writeBatch(@Nullable Span range, int writeCount, int deletionOdds) {
       NavigableMap<Bytes, Bytes> expected = new TreeMap<>(history.getLast());
       WriteBatch batch = store.createBatch();
-      if (deletionOdds > 0 && random.nextInt(4) == 0) {
-        Span range = drawRange(random.nextBoolean() ? 30 : 600);
+      if (range != null) {
         batch.deleteRange(range);
         expected.subMap(range.start(), range.end()).clear();
       }
@@ -178,6 +187,17 @@ final class SealedStoreTest {
       SegmentLimits limits = new SegmentLimits(random.nextInt(1, 1200), 1 << 20);
       sealCount +=
           store.createSealer().trySealPrefix(drawRange(1500), limits, worker) == null ? 0 : 1;
+    }
+
+    /** Later writes and imports fill it again, and open views still have its entries. */
+    private void clearKeySpace() {
+      Span keySpace = StoreKeys.getKeySpaceRange(keys.get(random.nextInt(keys.size())));
+      writeBatch(keySpace, 0, 0);
+      store.drainBuffer();
+      keys.stream()
+          .map(key -> StoreKeys.getKeySpaceRange(key).start())
+          .distinct()
+          .forEach(store.createSealer()::markIfEmpty);
     }
 
     private void flushStore() {
