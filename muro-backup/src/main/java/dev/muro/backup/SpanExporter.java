@@ -31,6 +31,7 @@ final class SpanExporter {
   private final BackupRepository repository;
   private final BackupTask.Export task;
   private final ChangeTracker tracker;
+  private final SealedExports sealedExports;
   private final long endNanos;
   private final List<DataFile> files = new ArrayList<>();
   private final BytesWriter content = new BytesWriter();
@@ -38,11 +39,16 @@ final class SpanExporter {
   private Bytes lastKey = Bytes.EMPTY;
   private long workStartNanos;
 
+  /** The highest version of the keys that were visited since the last file. */
+  private long newestTimestamp;
+
   SpanExporter(
       BackupContext context,
       BackupRepository repository,
       BackupTask.Export task,
-      ChangeTracker nodeTracker) {
+      ChangeTracker nodeTracker,
+      SealedExports sealedExports) {
+    this.sealedExports = sealedExports;
     this.context = context;
     this.repository = repository;
     this.task = task;
@@ -116,22 +122,38 @@ final class SpanExporter {
       return span.end();
     }
     workStartNanos = context.getNowNanos();
-    Bytes end = scanKeys(view, span);
-    if (task.afterTimestamp() == 0) {
+    Bytes end = span.start();
+    do {
+      end = scanKeys(view, new Span(end, span.end()));
+    } while (!end.equals(span.end()) && workStartNanos <= endNanos);
+    if (task.afterTimestamp() == 0 && content.size() > 0) {
       finishFile();
+      recordFile(view);
     }
     return end;
   }
 
-  /** A snapshot's step ends only between files, so that the next snapshot cuts the same ones. */
+  /**
+   * Returns at the end of the step, or after a file that it has shared. A snapshot's step ends only
+   * between files, so that the next snapshot cuts the same ones.
+   */
   private Bytes scanKeys(StoreView view, Span span) {
     try (VersionCursor cursor = new VersionCursor(view, span, task.timestamp())) {
       for (int keyCount = 1; cursor.next(); keyCount++) {
+        if (task.afterTimestamp() == 0
+            && content.size() == 0
+            && tryShareFile(view, new Span(cursor.copyKey(), span.end()))) {
+          chargeWork();
+          return files.getLast().span().end();
+        }
         int fileCount = files.size();
+        newestTimestamp = Math.max(newestTimestamp, cursor.getNewestTimestamp());
         visitKey(view, cursor);
+        if (files.size() > fileCount) {
+          recordFile(view);
+        }
         if (keyCount % KEYS_PER_CHARGE == 0 || files.size() > fileCount) {
-          context.chargeWork(context.getNowNanos() - workStartNanos);
-          workStartNanos = context.getNowNanos();
+          chargeWork();
           if (workStartNanos > endNanos && (task.afterTimestamp() > 0 || content.size() == 0)) {
             return cursor.copyKey().successor();
           }
@@ -139,6 +161,25 @@ final class SpanExporter {
       }
     }
     return span.end();
+  }
+
+  private void chargeWork() {
+    context.chargeWork(context.getNowNanos() - workStartNanos);
+    workStartNanos = context.getNowNanos();
+  }
+
+  /** Adds an earlier snapshot's file of the first rows of {@code span}, if they are unchanged. */
+  private boolean tryShareFile(StoreView view, Span span) {
+    DataFile file = sealedExports.findFile(view, span, task.timestamp());
+    return file != null && repository.canShareObject(file.name()) && files.add(file);
+  }
+
+  /** Offers the file that has just been finished to later snapshots. */
+  private void recordFile(StoreView view) {
+    if (task.afterTimestamp() == 0 && newestTimestamp <= task.timestamp()) {
+      sealedExports.recordFile(view, files.getLast(), newestTimestamp);
+    }
+    newestTimestamp = 0;
   }
 
   private void visitKey(StoreView view, VersionCursor cursor) {

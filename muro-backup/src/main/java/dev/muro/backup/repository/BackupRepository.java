@@ -47,10 +47,21 @@ public final class BackupRepository implements AutoCloseable {
       digest = objects.computeDigest(Bytes.ofUtf8(digest + marker));
     }
     String name = DATA_DIRECTORY + digest;
-    if (!objects.containsObject(name) || !objects.isIntact(name)) {
+    if (!hasIntactObject(name)) {
       objects.writeObject(name, content);
     }
     return name;
+  }
+
+  /**
+   * Returns whether a snapshot with a lock may list {@code name}, which an earlier one has stored.
+   */
+  public boolean canShareObject(String name) {
+    return BackupExpiry.listMarkers(objects).isEmpty() && hasIntactObject(name);
+  }
+
+  private boolean hasIntactObject(String name) {
+    return objects.containsObject(name) && objects.isIntact(name);
   }
 
   /** Stores versions up to {@code timestamp}, and returns the object's name. */
