@@ -42,7 +42,10 @@ public final class SliceMaintainer {
   /** A smaller table is cached, scanned and deleted quickly without slices. */
   private static final long MIN_HISTORY_BYTES = 256 << 20;
 
-  /** A load has ended if the past slices have grown by less than a hundredth in this time. */
+  /**
+   * A load has ended if the past slices have changed by less than a hundredth in this time. They
+   * shrink while they are sealed, which can hide a load's growth.
+   */
   private static final Duration QUIET_DURATION = Duration.ofSeconds(9);
 
   /** Slices that did not close are measured again after this time, or once they have doubled. */
@@ -147,7 +150,7 @@ public final class SliceMaintainer {
         || (last.isUsed()
             ? sizeBytes > 2 * Math.max(last.sizeBytes(), MIN_CLOSED_BYTES)
                 || nowNanos - last.sinceNanos() > RETRY_INTERVAL.toNanos()
-            : sizeBytes > last.sizeBytes() + last.sizeBytes() / 100)) {
+            : Math.abs(sizeBytes - last.sizeBytes()) > last.sizeBytes() / 100)) {
       observations.put(table.id(), new Observation(layout, sizeBytes, nowNanos, false));
       return false;
     }
