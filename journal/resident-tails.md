@@ -61,6 +61,8 @@ The cache alone, on one thread, with 732,000 accounts, their tails and Zipf 0.6:
 | Apply a transfer: two accounts, two postings and their index entries | 11 to 15 µs |
 | Load, from RocksDB with 67 postings per account | 40 µs per account, measured on 73,200; so 29 s for a region |
 
+In a profile of payday at 5,000 operations a second on the sliced table, the cache took 9% of the leader's node loop: half for writes, and half for the checks of commits. Remote reads took about 3%.
+
 About half of a write's time is misses of the processor's cache. Two changes address it:
 
 | Change | Result |
@@ -84,4 +86,6 @@ About half of a write's time is misses of the processor's cache. Two changes add
 - **A restart loads the tails again,** for 29 s of CPU time, or about 150 s at the budget of a saturated node. Writing the pages to a file at a clean stop would avoid that.
 - **A new or closed slice changes the shape,** so all tails are loaded again.
 - **A read that meets a pending write does not use the tail.** In a sliced table it runs as operators.
+- **Only read programs ask for tails,** so a query in a transaction block, or one that computes a string, still reads the index and the rows.
+- **A remote read costs its gateway as much as before.** Its time is spread over wake-ups, TLS and system calls.
 - **Hints still name the row.** Hints for IBANs that name only the region would save about 185 of 474 MB per node (computed), but the gateway must then ship a query on a partial hint. Storing the account number and resolving it through that key's hints would save 115 MB without shipping.

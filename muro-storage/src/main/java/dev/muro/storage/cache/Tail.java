@@ -24,7 +24,7 @@ public record Tail(Bytes encoded) {
 
   private static final int COMPLETE = 1;
 
-  /** The rows exceed {@link #MAX_BYTES}. Only a deletion ends this state. */
+  /** The rows exceed {@link #MAX_BYTES}, or finding them takes too long. */
   private static final int OVERSIZED = 2;
 
   private static final int TIMESTAMP_OFFSET = 2;
@@ -152,7 +152,8 @@ public record Tail(Bytes encoded) {
   Tail applyWrite(
       TailShape shape, int sourceIndex, Bytes childKey, @Nullable TailRow written, long timestamp) {
     if (isOversized()) {
-      return written == null ? UNKNOWN : this;
+      // New rows in the first source can make a long scan of the next one unnecessary.
+      return written == null || shape.sources().size() > 1 ? UNKNOWN : this;
     }
     if (written != null && written.isOversized(shape)) {
       return UNKNOWN;

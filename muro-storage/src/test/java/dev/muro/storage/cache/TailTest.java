@@ -8,7 +8,6 @@ import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
-import dev.muro.storage.Store;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
@@ -17,6 +16,7 @@ import dev.muro.storage.rocks.RocksStore;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -66,7 +67,7 @@ final class TailTest {
   private final Map<List<Long>, Row> rowsByKey = new HashMap<>();
   private final Map<Long, Long> changeTimestampsByParent = new HashMap<>();
   private final Map<Bytes, Bytes> unsentVersions = new LinkedHashMap<>();
-  private Store store;
+  private RocksStore store;
   private long timestamp;
 
   @BeforeEach
@@ -75,7 +76,9 @@ final class TailTest {
   }
 
   @AfterEach
-  void closeStore() {
+  void closeStore() throws InterruptedException, TimeoutException {
+    // A running compaction would defer the close until after the directory is deleted.
+    store.awaitUnused(Duration.ofSeconds(30));
     store.close();
   }
 
@@ -172,6 +175,16 @@ final class TailTest {
       checkTail(tail, HIGHEST, parent);
     }
     assertThat(store.getRowCache().getResidentSpans().getResidentBytes()).isLessThan(300);
+  }
+
+  @Test
+  void newRowsReplaceALongScanOfASliceWithoutAnIndex() {
+    LongStream.range(0, 100).forEach(id -> writeRow(new Row(1, id, 1, "x".repeat(1000))));
+    loadTails(HIGHEST);
+    assertThat(store.readTail(HIGHEST, createKey(HIGH_INDEX, 1L)).isOversized()).isTrue();
+
+    LongStream.range(100, 104).forEach(id -> writeRow(new Row(1, id, SLICE_BOUND, "")));
+    checkTail(store.readTail(HIGHEST, createKey(HIGH_INDEX, 1L)), HIGHEST, 1);
   }
 
   @Test
