@@ -69,7 +69,7 @@ record StatementPlanner(
         mayDistribute && !effects.needsGateway(),
         false,
         steps,
-        fallback == null ? null : () -> planFallback(fallback));
+        fallback == null ? null : createFallback(fallback));
   }
 
   /**
@@ -167,18 +167,17 @@ record StatementPlanner(
         rows);
   }
 
-  /** Returns a plan with the whole result of a query, or with the source of a modification. */
-  private PlanNode planFallback(BoundStatement.Action action) {
-    // Without values, the plan is right for all.
-    return new StatementPlanner(
+  /** Lazily plans the whole result of a query, or the source of a modification. */
+  private Supplier<PlanNode> createFallback(BoundStatement.Action action) {
+    // Without values, the plan is right for all, and retains none.
+    StatementPlanner generic =
+        new StatementPlanner(
             environment,
             evaluation.withParameters(Rows.EMPTY),
             effects,
             false,
-            new ParameterClass())
-        .planStep(action, false)
-        .getPhysicalPlan()
-        .root();
+            new ParameterClass());
+    return () -> generic.planStep(action, false).getPhysicalPlan().root();
   }
 
   private PhysicalPlan planAtGateway(LogicalPlan plan) {

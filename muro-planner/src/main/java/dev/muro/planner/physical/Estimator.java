@@ -52,7 +52,7 @@ final class Estimator {
 
   private final Variables variables;
   private final ColumnEstimator columns;
-  private final @Nullable EvaluationContext evaluation;
+  private final @Nullable PlanningValues values;
   private final Map<MatchKey, Cardinality> matches = new HashMap<>();
 
   /** The rows that pass each table's predicates, by its first variable. */
@@ -66,25 +66,25 @@ final class Estimator {
   private boolean usesParameters;
 
   /**
-   * Creates an estimator for the parameters of {@code evaluation}; if it is null, for any. Without
+   * Creates an estimator for the parameters of {@code values}; if it is null, for any. Without
    * {@code bindsAllParameters} it uses only those that {@code features} cover.
    */
   Estimator(
       Variables variables,
       ColumnEstimator columns,
       ParameterFeatures features,
-      @Nullable EvaluationContext evaluation,
+      @Nullable PlanningValues values,
       boolean bindsAllParameters) {
     this.variables = variables;
     this.columns = columns;
     this.features = features;
-    this.evaluation = evaluation;
+    this.values = values;
     this.bindsAllParameters = bindsAllParameters;
   }
 
   /** Returns an estimator for the same values that knows no table's predicates yet. */
   Estimator createCopy() {
-    return new Estimator(variables, columns, features, evaluation, bindsAllParameters);
+    return new Estimator(variables, columns, features, values, bindsAllParameters);
   }
 
   /** Returns whether an estimate so far depends on the value of a parameter. */
@@ -135,8 +135,8 @@ final class Estimator {
     return SliceRange.pruneSlices(
         table.layout(),
         filter,
-        bindsAllParameters && evaluation != null && evaluation.getParameterCount() > 0
-            ? evaluation
+        bindsAllParameters && values != null && values.getEvaluation().getParameterCount() > 0
+            ? values.getEvaluation()
             : null);
   }
 
@@ -158,7 +158,7 @@ final class Estimator {
 
   /** Estimates the rows that satisfy the predicates of {@code table}. */
   Cardinality estimateTable(Relation.Table table) {
-    if (evaluation == null) {
+    if (values == null) {
       features.addConjuncts(table, table.predicates());
     }
     for (Expression predicate : table.predicates()) {
@@ -369,21 +369,21 @@ final class Estimator {
 
   /** Returns the LIMIT or OFFSET {@code count} with the values of its known parameters. */
   Expression bindLimit(Expression count) {
-    if (evaluation == null) {
+    if (values == null) {
       features.addLimit(count);
     }
     return bindParameters(count);
   }
 
   private Expression bindParameters(Expression conjunct) {
-    if (evaluation == null || !(bindsAllParameters || features.covers(conjunct))) {
+    if (values == null || !(bindsAllParameters || features.covers(conjunct))) {
       return conjunct;
     }
     boolean readsParameter = ColumnEstimator.readsParameter(conjunct);
     usesParameters |= readsParameter;
-    return readsParameter && evaluation.getParameterCount() == 0
+    return readsParameter && values.getEvaluation().getParameterCount() == 0
         ? conjunct
-        : Expressions.foldConstants(conjunct, evaluation);
+        : Expressions.foldConstants(conjunct, values.getEvaluation());
   }
 
   private double estimateEqualFraction(int variable, List<Expression> values) {
@@ -408,7 +408,7 @@ final class Estimator {
     Evaluator condition =
         ExpressionCompiler.compile(table.toTableColumns(Expressions.combineConjuncts(conjuncts)));
     List<@Nullable Object[]> sample = getStatistics(table.descriptor()).sampleRows();
-    EvaluationContext context = Objects.requireNonNullElse(evaluation, EvaluationContext.EMPTY);
+    EvaluationContext context = values == null ? EvaluationContext.EMPTY : values.getEvaluation();
     long matchCount;
     try {
       matchCount = sample.stream().filter(row -> condition.isTrue(row, context)).count();

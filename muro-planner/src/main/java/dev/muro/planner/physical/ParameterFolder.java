@@ -29,12 +29,12 @@ final class ParameterFolder {
 
   private record Implication(int keySpaceId, List<Expression> conjuncts) {}
 
-  private final EvaluationContext evaluation;
+  private final PlanningValues values;
   private final ParameterClass parameterClass;
   private final Map<Implication, Boolean> implications = new HashMap<>();
 
-  ParameterFolder(EvaluationContext evaluation, ParameterClass parameterClass) {
-    this.evaluation = evaluation;
+  ParameterFolder(PlanningValues values, ParameterClass parameterClass) {
+    this.values = values;
     this.parameterClass = parameterClass;
   }
 
@@ -55,7 +55,7 @@ final class ParameterFolder {
                 parameterClass.restrictTo(
                         context ->
                             index.hasAllRowsOf(insertValues(relevant, context)) ? TRUE : FALSE,
-                        evaluation)
+                        values.getEvaluation())
                     == TRUE);
   }
 
@@ -168,7 +168,7 @@ final class ParameterFolder {
                 evaluator.evaluate(Rows.EMPTY, context) instanceof Boolean value
                     ? (value ? TRUE : FALSE)
                     : -1,
-            evaluation);
+            values.getEvaluation());
     return result == ParameterClass.UNKNOWN
         ? test
         : result == TRUE

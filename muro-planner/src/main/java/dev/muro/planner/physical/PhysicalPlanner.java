@@ -42,6 +42,7 @@ public final class PhysicalPlanner {
   private final Variables variables = new Variables();
   private final Projection query;
   private final ColumnEstimator columns;
+  private final PlanningValues values;
   private final ParameterFolder folder;
   private final ParameterFeatures features;
   private final Estimator genericEstimator;
@@ -62,9 +63,13 @@ public final class PhysicalPlanner {
   }
 
   private PhysicalPlanner(
-      LogicalPlan plan, PlanningEnvironment environment, ParameterFolder folder) {
+      LogicalPlan plan,
+      PlanningEnvironment environment,
+      EvaluationContext evaluation,
+      ParameterClass parameterClass) {
     this.environment = environment;
-    this.folder = folder;
+    this.values = new PlanningValues(evaluation);
+    this.folder = new ParameterFolder(values, parameterClass);
     this.query = RelationBuilder.build(plan, variables, folder::foldCondition);
     this.columns = new ColumnEstimator(environment, variables);
     this.features = new ParameterFeatures(columns);
@@ -85,19 +90,19 @@ public final class PhysicalPlanner {
       boolean mayDistribute,
       EvaluationContext evaluation,
       ParameterClass parameterClass) {
-    PhysicalPlanner planner =
-        new PhysicalPlanner(plan, environment, new ParameterFolder(evaluation, parameterClass));
+    PhysicalPlanner planner = new PhysicalPlanner(plan, environment, evaluation, parameterClass);
     PhysicalPlan shortPlan = planner.planShort(evaluation, parameterClass);
     PhysicalPlan chosen =
         shortPlan.isShort() ? shortPlan : planner.planAnalytic(mayDistribute, evaluation);
     // All stages run at once, whereas the gateway reads one input after the other.
     long maxStageCount =
         Math.clamp(environment.memoryBytes() / STAGE_HEAP_BYTES, MIN_STAGE_LIMIT, MAX_STAGE_LIMIT);
-    return mayDistribute
-            && (chosen.countExchanges() > maxStageCount
-                || scansUnreachableRows(chosen, environment))
-        ? planner.planAnalytic(false, evaluation)
-        : chosen;
+    if (mayDistribute
+        && (chosen.countExchanges() > maxStageCount || scansUnreachableRows(chosen, environment))) {
+      chosen = planner.planAnalytic(false, evaluation);
+    }
+    planner.values.releaseParameters();
+    return chosen;
   }
 
   /** Plans for any values, and again for the given ones unless that plan is robust. */
@@ -107,7 +112,7 @@ public final class PhysicalPlanner {
       return generic;
     }
     features.restrictClass(parameterClass, evaluation);
-    return searchShort(new Estimator(variables, columns, features, evaluation, false));
+    return searchShort(new Estimator(variables, columns, features, values, false));
   }
 
   private PhysicalPlan searchShort(Estimator estimator) {
@@ -124,7 +129,7 @@ public final class PhysicalPlanner {
   private PhysicalPlan planAnalytic(boolean mayDistribute, EvaluationContext evaluation) {
     SharedCarrier.leaveIfMounted();
     PlannerOptions options = PlannerOptions.parse(evaluation.getSettings());
-    Estimator estimator = new Estimator(variables, columns, features, evaluation, true);
+    Estimator estimator = new Estimator(variables, columns, features, values, true);
     PhysicalPlan best = createPlan(searchAnalytic(mayDistribute, options, estimator), false);
     if (best.scannedBytes() == 0 || options.isForced()) {
       return best;
