@@ -225,10 +225,7 @@ final class FragmentationSearch {
     Set<Slicing> slicings = new LinkedHashSet<>();
     slicings.add(
         new Slicing(table.layout().sliceColumn(), LayoutChange.Fragment.of(table).sliceBounds()));
-    // A query can return after a month, so only updates end the slices.
-    if (table.layout().isSliced() && !isSliceColumn(table.layout().sliceColumn())) {
-      slicings.add(new Slicing(TableLayout.UNSLICED, List.of()));
-    }
+    // No candidate removes a bound, since a client's drop_slices can rely on it.
     for (AnalyticWorkload.Query query : queries) {
       for (TableAccess access : query.plan().accesses()) {
         for (Expression conjunct :
@@ -320,9 +317,6 @@ final class FragmentationSearch {
   private String describeChange(TableDescriptor changed) {
     TableLayout layout = changed.layout();
     List<String> parts = new ArrayList<>();
-    if (layout.slices().size() < table.layout().slices().size()) {
-      parts.add("merge the slices");
-    }
     if (layout.columnGroups().size() == 1 && table.layout().columnGroups().size() > 1) {
       parts.add("merge the column groups");
     } else if (!layout.columnGroups().equals(table.layout().columnGroups())) {

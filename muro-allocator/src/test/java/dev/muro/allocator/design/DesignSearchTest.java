@@ -1,5 +1,6 @@
 package dev.muro.allocator.design;
 
+import dev.muro.catalog.SliceState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.TestTopologies;
@@ -259,6 +260,18 @@ class DesignSearchTest {
     Bytes bound = KeyCodec.encode(Instant.parse("2026-12-01T00:00:00Z"));
     assertThat(runRounds(170))
         .containsExactly(new LayoutChange.Fragment("events", List.of(), 2, List.of(bound)));
+  }
+
+  @Test
+  void slicesOfAnUpdatedTableAreNotMerged() {
+    documentBytes = 10;
+    catalog =
+        catalog.applyLayoutChange(
+            LayoutChange.Fragment.of(catalog.getTable("devices"))
+                .withSlices(1, List.of(KeyCodec.encode(2L), KeyCodec.encode(4L)))
+                .withSliceState(Bytes.EMPTY, SliceState.PROBED));
+    addStatement(UPDATE, false, 1_000);
+    assertThat(runRounds(60)).isEmpty();
   }
 
   @Test
