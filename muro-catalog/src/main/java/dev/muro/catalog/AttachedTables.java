@@ -20,6 +20,11 @@ public final class AttachedTables {
       throw Partitions.createUnsupportedError("a partition that is itself partitioned");
     }
     List<Integer> sources = mapColumns(parent, table);
+    // Statements without a column list would otherwise swap values.
+    List<Integer> order = sources.stream().filter(source -> source >= 0).toList();
+    if (!order.equals(order.stream().sorted().toList())) {
+      throw Partitions.createUnsupportedError("a partition with another column order than its table");
+    }
     boolean hasOwnUniqueKey =
         table.indexes().stream()
             .filter(index -> index.unique() && index.kind() != IndexDescriptor.Kind.CLUSTERED)
@@ -41,9 +46,10 @@ public final class AttachedTables {
         || (!table.hasGeneratedKey() && !hasKey(parent, sources, table.primaryKey()))
         || !Triggers.listTriggers(catalog, name).isEmpty()
         || !catalog.listChildren(table).isEmpty()
+        || IntStream.range(0, table.columns().size()).anyMatch(column -> catalog.findOwnedSequence(name, column).isPresent())
         || TablePlacement.findOwn(catalog, name).isPresent()) {
       throw Partitions.createUnsupportedError(
-          "a partition with a key, trigger, child table or placement constraint of its own");
+          "a partition with a key, trigger, sequence, child table or placement constraint of its own");
     }
     return Views.dropDefinitions(
             RowTypes.dropRoutines(catalog, List.of(table), false), List.of(name), false)

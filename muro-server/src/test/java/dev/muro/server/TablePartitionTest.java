@@ -44,6 +44,27 @@ class TablePartitionTest extends RoundTripTestBase {
         .contains("Partition key: RANGE (day)", "Partition of: north.postings FOR VALUES FROM");
   }
 
+  @Test
+  void statementsThatWouldDifferAreRefused() {
+    assertThat(
+            muro.runRequest(
+                """
+                CREATE TABLE visits (day int, guest int) PARTITION BY RANGE (day);
+                CREATE TABLE swapped (guest int, day int); CREATE TABLE numbered (day int, guest serial)"""))
+        .doesNotContain("error");
+    List<String> requests =
+        List.of(
+            "SELECT * FROM ONLY visits",
+            "UPDATE ONLY visits SET guest = 1",
+            "DELETE FROM ONLY visits",
+            "MERGE INTO ONLY visits USING swapped ON true WHEN MATCHED THEN DELETE",
+            "TRUNCATE swapped, ONLY visits",
+            "ALTER TABLE visits ATTACH PARTITION swapped DEFAULT",
+            "ALTER TABLE visits ATTACH PARTITION numbered DEFAULT");
+    assertThat(runRequests(muro, requests)).allMatch(answer -> answer.endsWith("error 0A000"));
+    assertThat(muro.runRequest("DROP TABLE visits, swapped, numbered")).doesNotContain("error");
+  }
+
   private static void assertAnswers(
       SqlClient client, List<String> requests, List<String> expected) {
     List<String> actual = runRequests(client, requests);

@@ -7,8 +7,8 @@ CREATE TABLE north.january PARTITION OF north.postings FOR VALUES FROM ('2024-01
 CREATE TABLE north.march PARTITION OF north.postings FOR VALUES FROM ('2024-03-01') TO ('2024-04-01')
 INSERT INTO north.postings VALUES (1, 1, '2024-02-01')
 CREATE INDEX by_amount ON north.postings (amount)
-CREATE TABLE north.february (amount int CONSTRAINT postings_amount_check CHECK (amount > 0), day date NOT NULL, id int NOT NULL, account int NOT NULL)
-INSERT INTO north.february VALUES (7, '2024-02-10', 100, 1), (8, '2024-02-29', 101, 2)
+CREATE TABLE north.february (account int NOT NULL, id int NOT NULL, day date NOT NULL, amount int CONSTRAINT postings_amount_check CHECK (amount > 0))
+INSERT INTO north.february VALUES (1, 100, '2024-02-10', 7), (2, 101, '2024-02-29', 8)
 ALTER TABLE north.postings ATTACH PARTITION north.february FOR VALUES FROM ('2024-02-01') TO ('2024-02-20')
 ALTER TABLE north.postings ATTACH PARTITION north.february FOR VALUES FROM ('2024-02-01') TO ('2024-03-01')
 INSERT INTO north.postings SELECT n % 3 + 1, n, date '2024-01-01' + n * 3, n + 1 FROM generate_series(0, 29) n
@@ -52,6 +52,7 @@ DELETE FROM north.january WHERE account = 2; SELECT count(*) FROM north.postings
 DELETE FROM north.other; TABLE north.scores
 DELETE FROM north.accounts WHERE id = 3
 LOCK north.january
+DELETE FROM ONLY north.january WHERE id < 3; SELECT id FROM ONLY north.january
 TRUNCATE north.january; INSERT INTO north.postings VALUES (1, 0, '2024-01-01'); SELECT id FROM north.postings WHERE amount < 20
 TRUNCATE north.postings; INSERT INTO north.postings VALUES (1, 0, '2024-01-01'); TABLE north.january
 TRUNCATE north.other; TABLE north.scores

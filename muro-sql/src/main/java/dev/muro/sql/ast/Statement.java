@@ -263,7 +263,7 @@ public sealed interface Statement {
       implements SchemaStatement {}
 
   /** TRUNCATE. */
-  record Truncate(List<QualifiedName> names, boolean cascade, boolean restartsIdentity)
+  record Truncate(List<FromItem.Table> tables, boolean cascade, boolean restartsIdentity)
       implements SchemaStatement {}
 
   /**

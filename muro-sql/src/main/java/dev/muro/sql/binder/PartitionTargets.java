@@ -1,5 +1,6 @@
 package dev.muro.sql.binder;
 
+import dev.muro.sql.SqlErrors;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
@@ -69,5 +70,17 @@ public final class PartitionTargets {
   public static QualifiedName nameParent(BindContext context, TablePartition partition) {
     NameString name = Schemas.splitName(context.getNames().getCatalog(), partition.parent().name());
     return new QualifiedName(name.schema(), name.name());
+  }
+
+  /** Returns the name of {@code item}, or fails with 0A000 for ONLY before a partitioned table. */
+  public static QualifiedName requireName(BindContext context, FromItem.Table item) {
+    if (item.isOnly()) {
+      QualifiedName resolved = context.getNames().resolveRelation(item.name());
+      if (NameResolver.isUserObject(resolved)
+          && context.getNames().getCatalog().findTable(resolved.name()).map(table -> table.layout().partitioning()).isPresent()) {
+        throw SqlErrors.createUnsupported("ONLY with a partitioned table");
+      }
+    }
+    return item.name();
   }
 }

@@ -103,7 +103,7 @@ public final class TypeLookup {
           && addFromItem(join.left())
           && addFromItem(join.right());
     }
-    if (!(item instanceof FromItem.Table(var name, var alias, _))
+    if (!(item instanceof FromItem.Table(var name, var alias, _, _))
         || (alias != null && !alias.columns().isEmpty())) {
       return false;
     }

@@ -192,13 +192,13 @@ final class ModificationParser {
   }
 
   private FromItem.Table parseTarget(boolean allowsBareAlias) {
-    tokens.accept("only");
+    boolean isOnly = tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
     boolean hasAlias =
         tokens.accept("as")
             || (allowsBareAlias && tokens.peek().isIdentifier() && !tokens.isAt("set"));
     return new FromItem.Table(
-        name, hasAlias ? new FromItem.Alias(tokens.parseIdentifier(), List.of()) : null);
+        name, hasAlias ? new FromItem.Alias(tokens.parseIdentifier(), List.of()) : null, null, isOnly);
   }
 
   private List<SelectItem> parseReturning() {

@@ -192,7 +192,7 @@ final class QueryParser {
     if (tokens.accept("table")) {
       QualifiedName name = tokens.parseQualifiedName();
       int end = tokens.getEndOffset();
-      FromItem table = new FromItem.Table(name, null, new FromItem.Position(start, end, end, true));
+      FromItem table = new FromItem.Table(name, null, new FromItem.Position(start, end, end, true), false);
       return new Query.SelectBlock(
           false,
           List.of(),
@@ -337,10 +337,10 @@ final class QueryParser {
       return parseAliasedItem(
           start, (alias, position) -> new FromItem.Function(call, withOrdinality, alias, position));
     }
-    tokens.accept("only");
+    boolean isOnly = tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
     FromItem table =
-        parseAliasedItem(start, (alias, position) -> new FromItem.Table(name, alias, position));
+        parseAliasedItem(start, (alias, position) -> new FromItem.Table(name, alias, position, isOnly));
     tokens.rejectUnsupported("tablesample");
     return table;
   }

@@ -1,5 +1,6 @@
 package dev.muro.sql.parser;
 
+import dev.muro.sql.ast.FromItem;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
@@ -59,13 +60,18 @@ final class SchemaParser {
 
   Statement parseTruncate() {
     tokens.accept("table");
-    List<QualifiedName> names = tokens.parseList(this::parseTableName);
+    List<FromItem.Table> tables =
+        tokens.parseList(
+            () -> {
+              boolean isOnly = tokens.isAt("only");
+              return new FromItem.Table(parseTableName(), null, null, isOnly);
+            });
     boolean restartsIdentity = tokens.isAt("restart");
     if (tokens.acceptAny("restart", "continue")) {
       tokens.expect("identity");
     }
     return new Statement.Truncate(
-        names, !tokens.accept("restrict") && tokens.accept("cascade"), restartsIdentity);
+        tables, !tokens.accept("restrict") && tokens.accept("cascade"), restartsIdentity);
   }
 
   Statement parseReindex() {

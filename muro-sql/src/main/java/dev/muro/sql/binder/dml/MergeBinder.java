@@ -1,5 +1,6 @@
 package dev.muro.sql.binder.dml;
 
+import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor.Event;
 import dev.muro.catalog.access.Privilege;
@@ -47,7 +48,7 @@ final class MergeBinder {
   MergeBinder(BindContext context, Statement.Merge merge) {
     this.context = context;
     this.merge = merge;
-    this.table = context.getNames().resolveTable(merge.table().name());
+    this.table = context.getNames().resolveTable(PartitionTargets.requireName(context, merge.table()));
     this.clauseIndex = context.createColumn(SqlType.INT4);
   }
 

@@ -179,7 +179,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
-    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, update.table().name());
+    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, PartitionTargets.requireName(context, update.table()));
     recordCatalogLookups(table);
     TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
     List<Assignment> assignments =
@@ -260,7 +260,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
-    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, delete.table().name());
+    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, PartitionTargets.requireName(context, delete.table()));
     context.getNames().requireTablePrivilege(table.name(), Privilege.DELETE, List.of());
     TargetRows source =
         bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
