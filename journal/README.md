@@ -42,6 +42,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One search over rows, columns, copies and plans](joint-search.md)
 - [Spreading a site's load over its nodes](node-balancing.md)
 - [Column groups, slices and one online rewrite](online-rewrite.md)
+- [Slices as whole partitions](whole-slices.md)
 - [Placing rows while they are loaded](placement-during-loads.md)
 - [Rows that several sites use: leases by key, and spikes by price](shared-rows.md)
 - [Predicting a site's capacity, and measuring each move](capacity-planning.md)

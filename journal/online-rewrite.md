@@ -25,6 +25,8 @@ change their slice.
 
 ## Indexes are not sliced
 
+[Whole slices](whole-slices.md) have replaced this decision.
+
 Sliced local indexes would move fewer bytes, but "the newest ten" would have to ask older slices whenever the newest has
 fewer than ten entries, and a unique index could not be sliced at all. Unsliced, the index names exactly the slices to
 read. It costs 1.1 MB per region here, beside 1.3 MB for the key-only fragment. With narrow rows those two are a large

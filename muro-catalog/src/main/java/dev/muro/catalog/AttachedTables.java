@@ -23,7 +23,8 @@ public final class AttachedTables {
     // Statements without a column list would otherwise swap values.
     List<Integer> order = sources.stream().filter(source -> source >= 0).toList();
     if (!order.equals(order.stream().sorted().toList())) {
-      throw Partitions.createUnsupportedError("a partition with another column order than its table");
+      throw Partitions.createUnsupportedError(
+          "a partition with another column order than its table");
     }
     boolean hasOwnUniqueKey =
         table.indexes().stream()
@@ -46,7 +47,8 @@ public final class AttachedTables {
         || (!table.hasGeneratedKey() && !hasKey(parent, sources, table.primaryKey()))
         || !Triggers.listTriggers(catalog, name).isEmpty()
         || !catalog.listChildren(table).isEmpty()
-        || IntStream.range(0, table.columns().size()).anyMatch(column -> catalog.findOwnedSequence(name, column).isPresent())
+        || IntStream.range(0, table.columns().size())
+            .anyMatch(column -> catalog.findOwnedSequence(name, column).isPresent())
         || TablePlacement.findOwn(catalog, name).isPresent()) {
       throw Partitions.createUnsupportedError(
           "a partition with a key, trigger, sequence, child table or placement constraint of its own");

@@ -140,6 +140,21 @@ public record TableLayout(
     return withSlices(newSlices);
   }
 
+  /**
+   * Returns whether, during a rewrite from or to {@code other}, a key space of a slice can have
+   * entries of another slice. It cannot if only the slices' states change.
+   */
+  public boolean mixesSlicesWith(TableLayout other) {
+    return sliceColumn != other.sliceColumn
+        || !hasWholeSlices()
+        || !other.hasWholeSlices()
+        || !listBounds().equals(other.listBounds());
+  }
+
+  private List<Bytes> listBounds() {
+    return slices.stream().map(Slice::lowerBound).toList();
+  }
+
   /** Returns whether the rows lie in more than one key space. */
   public boolean isFragmented() {
     return isSliced() || columnGroups.size() > 1;

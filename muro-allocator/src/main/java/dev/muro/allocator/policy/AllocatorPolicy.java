@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     the catalog
  * @param slicesHistories whether tables with the form of a history get monthly slices by
  *     themselves. A month can then be dropped at once, and is stored as column segments. Off,
- *     because a read of a parent's newest rows that misses its tail seeks in several slices. Turn
- *     it on for a history that exceeds the memory or has a retention period; see
+ *     because a tail over slices loads slowly, and each change of the slices discards all tails.
+ *     Turn it on for a history that exceeds the memory or has a retention period; see
  *     journal/whole-slices.md
  * @param maxCommitSeconds by table name: how long leases and further copies may make a commit take
  */

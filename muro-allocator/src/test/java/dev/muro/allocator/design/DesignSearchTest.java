@@ -1,6 +1,5 @@
 package dev.muro.allocator.design;
 
-import dev.muro.catalog.SliceState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.TestTopologies;
@@ -16,6 +15,7 @@ import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.SliceState;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;

@@ -199,15 +199,21 @@ public final class SliceMaintainer {
         profiles.put(slice, profile);
       }
     }
-    LayoutChange.Fragment change = new SliceClosing(table, profiles, presentSlice).chooseStates();
-    if (mergesEmptySlices) {
-      change =
-          MonthlySlices.mergeEmptySlices(
-              change,
-              presentSlice,
-              slice -> !profiles.containsKey(slice) && !layout.slices().get(slice).isClosed());
+    LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
+    LayoutChange.Fragment merge =
+        MonthlySlices.mergeEmptySlices(
+            unchanged,
+            presentSlice,
+            slice -> !profiles.containsKey(slice) && !layout.slices().get(slice).isClosed());
+    // A change of bounds suspends the table's tails, so it is kept apart from the long closing
+    // pass.
+    if (mergesEmptySlices && !merge.equals(unchanged)) {
+      return startChange(catalog, merge, "merge the empty slices of");
     }
-    return startChange(catalog, change, "close the past slices of");
+    return startChange(
+        catalog,
+        new SliceClosing(table, profiles, presentSlice).chooseStates(),
+        "close the past slices of");
   }
 
   private Optional<Long> startChange(Catalog catalog, LayoutChange change, String action) {

@@ -36,6 +36,14 @@ class SlicePolicyTest {
   }
 
   @Test
+  void onlyAChangeOfBoundsMixesSlices() {
+    TableLayout layout = createTable(2).layout();
+
+    assertThat(layout.mixesSlicesWith(createTable(2).layout())).isFalse();
+    assertThat(layout.mixesSlicesWith(createTable(3).layout())).isTrue();
+  }
+
+  @Test
   void fullTableMergesItsOldestSlices() {
     int boundCount = TableLayout.MAX_PART_COUNT - 1;
     LocalDateTime now = START.plusMonths(boundCount).atStartOfDay();

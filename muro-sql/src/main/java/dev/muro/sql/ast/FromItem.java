@@ -17,7 +17,8 @@ public sealed interface FromItem {
   record Position(int start, int aliasStart, int end, boolean isTableCommand) {}
 
   /** A table, system view or common table expression. {@code isOnly} is the keyword ONLY. */
-  record Table(QualifiedName name, @Nullable Alias alias, @Nullable Position position, boolean isOnly)
+  record Table(
+      QualifiedName name, @Nullable Alias alias, @Nullable Position position, boolean isOnly)
       implements FromItem {
     /** Creates a table that is not part of a query's text. */
     public Table(QualifiedName name, @Nullable Alias alias) {

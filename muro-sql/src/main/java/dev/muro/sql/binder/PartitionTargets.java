@@ -1,11 +1,11 @@
 package dev.muro.sql.binder;
 
-import dev.muro.sql.SqlErrors;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.dependency.Dependency;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.binder.query.Relation;
@@ -77,7 +77,12 @@ public final class PartitionTargets {
     if (item.isOnly()) {
       QualifiedName resolved = context.getNames().resolveRelation(item.name());
       if (NameResolver.isUserObject(resolved)
-          && context.getNames().getCatalog().findTable(resolved.name()).map(table -> table.layout().partitioning()).isPresent()) {
+          && context
+              .getNames()
+              .getCatalog()
+              .findTable(resolved.name())
+              .map(table -> table.layout().partitioning())
+              .isPresent()) {
         throw SqlErrors.createUnsupported("ONLY with a partitioned table");
       }
     }

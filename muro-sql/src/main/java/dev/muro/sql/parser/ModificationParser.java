@@ -198,7 +198,10 @@ final class ModificationParser {
         tokens.accept("as")
             || (allowsBareAlias && tokens.peek().isIdentifier() && !tokens.isAt("set"));
     return new FromItem.Table(
-        name, hasAlias ? new FromItem.Alias(tokens.parseIdentifier(), List.of()) : null, null, isOnly);
+        name,
+        hasAlias ? new FromItem.Alias(tokens.parseIdentifier(), List.of()) : null,
+        null,
+        isOnly);
   }
 
   private List<SelectItem> parseReturning() {

@@ -192,7 +192,8 @@ final class QueryParser {
     if (tokens.accept("table")) {
       QualifiedName name = tokens.parseQualifiedName();
       int end = tokens.getEndOffset();
-      FromItem table = new FromItem.Table(name, null, new FromItem.Position(start, end, end, true), false);
+      FromItem table =
+          new FromItem.Table(name, null, new FromItem.Position(start, end, end, true), false);
       return new Query.SelectBlock(
           false,
           List.of(),
@@ -340,7 +341,8 @@ final class QueryParser {
     boolean isOnly = tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
     FromItem table =
-        parseAliasedItem(start, (alias, position) -> new FromItem.Table(name, alias, position, isOnly));
+        parseAliasedItem(
+            start, (alias, position) -> new FromItem.Table(name, alias, position, isOnly));
     tokens.rejectUnsupported("tablesample");
     return table;
   }

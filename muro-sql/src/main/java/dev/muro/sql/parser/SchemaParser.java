@@ -1,11 +1,11 @@
 package dev.muro.sql.parser;
 
-import dev.muro.sql.ast.FromItem;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.PartitionStatement;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;

@@ -1,6 +1,7 @@
 package dev.muro.table.read;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -77,8 +78,9 @@ final class SeekTail {
           new TailShape.Source(
               scan.table().id(), usesIndex ? index.keySpaceId() : TailShape.NO_INDEX));
     }
-    // During a rewrite, a slice can have rows of another one.
-    if (index.columns().get(keyLength) != layout.sliceColumn() || scan.table().isBeingRewritten()) {
+    Shadow shadow = scan.table().shadow();
+    if (index.columns().get(keyLength) != layout.sliceColumn()
+        || (shadow != null && layout.mixesSlicesWith(shadow.table().layout()))) {
       return List.of();
     }
     List<TailShape.Source> sources = new ArrayList<>();

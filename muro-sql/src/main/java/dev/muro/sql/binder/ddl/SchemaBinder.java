@@ -143,7 +143,12 @@ public final class SchemaBinder {
               .bindStatement();
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(
-              truncate.tables().stream().map(table -> targets.requireRelation(PartitionTargets.requireName(context, table))).distinct().toList(),
+              truncate.tables().stream()
+                  .map(
+                      table ->
+                          targets.requireRelation(PartitionTargets.requireName(context, table)))
+                  .distinct()
+                  .toList(),
               truncate.cascade(),
               truncate.restartsIdentity());
       case Statement.Maintenance maintenance -> {

@@ -1,12 +1,12 @@
 package dev.muro.sql.binder.dml;
 
-import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor.Event;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.sql.ast.MergeClause;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.BlockPlanner;
@@ -48,7 +48,8 @@ final class MergeBinder {
   MergeBinder(BindContext context, Statement.Merge merge) {
     this.context = context;
     this.merge = merge;
-    this.table = context.getNames().resolveTable(PartitionTargets.requireName(context, merge.table()));
+    this.table =
+        context.getNames().resolveTable(PartitionTargets.requireName(context, merge.table()));
     this.clauseIndex = context.createColumn(SqlType.INT4);
   }
 

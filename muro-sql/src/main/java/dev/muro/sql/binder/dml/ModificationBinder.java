@@ -179,7 +179,9 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
-    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, PartitionTargets.requireName(context, update.table()));
+    TableDescriptor table =
+        PartitionTargets.resolveWrittenTable(
+            context, PartitionTargets.requireName(context, update.table()));
     recordCatalogLookups(table);
     TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
     List<Assignment> assignments =
@@ -260,7 +262,9 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
-    TableDescriptor table = PartitionTargets.resolveWrittenTable(context, PartitionTargets.requireName(context, delete.table()));
+    TableDescriptor table =
+        PartitionTargets.resolveWrittenTable(
+            context, PartitionTargets.requireName(context, delete.table()));
     context.getNames().requireTablePrivilege(table.name(), Privilege.DELETE, List.of());
     TargetRows source =
         bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);

@@ -118,7 +118,8 @@ public final class FromBinder {
     if (common != null) {
       return createSource(common.createReference(context), alias, common.getColumnNames());
     }
-    QualifiedName name = context.getNames().resolveRelation(PartitionTargets.requireName(context, item));
+    QualifiedName name =
+        context.getNames().resolveRelation(PartitionTargets.requireName(context, item));
     context.getUnsupportedColumns().recordRelation(name);
     if (NameResolver.isUserObject(name)) {
       context.editViewDefinition(definition -> definition.recordRelation(item, name.name()));

@@ -1,0 +1,63 @@
+# Slices as whole partitions
+
+A table's slices used to share their indexes and a key-only fragment with an entry for every row. For narrow postings
+those two were larger than the rows, so slicing saved nothing, and an old month could be removed only row by row.
+
+## Unique keys across slices
+
+The bank's key `(account_id, transfer_id)` lacks the slice column, so an insert must prove that no slice has its key.
+
+| Option | Cost of an insert | Verdict |
+|---|---|---|
+| The leader locks the logical key and probes each slice's filter | A probe per slice on the leader's loop, which limits payday. All narrow slices of a key must stay in one group. | It needs the catalog at the leader, and changes the commit protocol. |
+| Key ranges of closed slices in the catalog, and a sparse key directory | One claim, as in an unsliced table, and a condition for each slice whose ranges contain the key | Chosen |
+
+The gateway decides from the catalog which slices can have a key, so the commit needs only `requireAbsent`, and slices can lie
+in any group. The ranges are measured by a query without locks. They need not be right: a row outside them gets a directory entry,
+from the rewrite that closes the slice or from its writer. Keys that do not grow with time, such as random UUIDs, are in the ranges of every
+closed slice, and each insert then probes them all.
+
+A closed slice stores no index that only orders a parent's rows by time. Its reader sorts the parent's rows of that month instead.
+
+## Partitions
+
+A partition has no descriptor. It is a named range in its table's layout, and a statement on it runs on the table with a
+condition. So plans, placement and rewrites needed no change. `DETACH` hands the key spaces to a new descriptor. `ATTACH` copies,
+because the other table's columns and clustering path can differ.
+
+## Measured
+
+One node on four cores of a shared machine, at 353f230b plus the fix below (the removals at 895fc126), with 75,000 accounts and 5 million postings in 24 months:
+
+    bin/muro bench steady --dir D --profile small --ids scattered --customers 30000 --accounts 75000 \
+      --history-rows 5000000 --document-bytes 0 --no-audits --rate 3000
+
+The latencies are from three alternating runs of 10 s on warm nodes. The other figures are from one run.
+
+| | `slicing` off | On |
+|---|---|---|
+| Home read p99 | 1.6, 1.3, 1.5 ms | 1.4, 1.4, 1.4 ms |
+| Home transfer p99 | 5.3, 3.1, 6.3 ms | 3.3, 3.9, 3.6 ms |
+| CPU per operation | 182, 133, 169 µs | 162, 153, 169 µs |
+| Postings and their index | 334 MB | 74 MB |
+| Load | 19 s | 26 s |
+| Missed in the first 10 s after the load | 0 | 3,874 |
+| `DELETE` of a month | 12.6 s; 6 of 8 concurrent inserts timed out | 3.4 s; 0 of 63 |
+| `drop_slices` of one month, and of six | | 31 ms, 25 ms |
+
+The first closing pass suspended the table's tails, like every rewrite. The reads overloaded the node, and nearly all operations missed for 26 s. A rewrite that keeps the
+bounds now keeps the tails, and the merge of empty months is a rewrite of its own. The pass then took 4.3 s.
+
+## Why it is off by default
+
+A tail's shape lists the slices, so each change of them discards all tails, and a tail over slices loads more slowly than one from an index.
+At 3,000 operations/s, 1,095 operations missed after the merge, and the read p99 was 1.8 s after the closing. A month's new bound is added a week before its end, which can be payday.
+The default can change once tails survive such a change, and a run on several sites confirms the figures.
+
+## Not done
+
+- A load writes a directory entry for every row, which the closing then drops.
+- An existing table that is sliced as it grows keeps its history in one slice. Cutting that by month in one rewrite copies nearly all of it. A rewrite per month would scan
+  the whole old slice each time, because its rows are ordered by parent.
+- A table that is filled by `INSERT` keeps its documents with the narrow columns until the allocator cuts them off.
+- The checksum pass of a rewrite scans every slice whose rows moved.
