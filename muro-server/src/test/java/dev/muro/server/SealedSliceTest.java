@@ -31,11 +31,12 @@ class SealedSliceTest extends ClusterTestBase {
   void answersLikeAPlainTable() throws Exception {
     executeSql("CALL muro.pause_allocator()");
     executeOnBoth(
-        "CREATE TABLE %s (account int, id bigint, amount numeric(12,2), posted_at timestamptz NOT NULL, memo text, document text, PRIMARY KEY (account, id))");
+        "CREATE TABLE %s (account int, id bigint, amount numeric(12,2), posted_at timestamptz NOT NULL, memo text, document text, reference text, PRIMARY KEY (account, id))");
     executeSql(
         "ALTER TABLE sealed SET (slice_column = posted_at, slice_bounds = '2020-02-01, 2020-03-01')");
+    // The references keep each month above the minimum size for a seal after a compaction too.
     executeOnBoth(
-        "INSERT INTO %s SELECT n %% 400, n, n * 0.37, '2020-01-01'::timestamptz + n * interval '7 minutes', nullif('memo ' || n %% 7, 'memo 0'), CASE WHEN n %% 50 = 0 THEN repeat(md5(n::text), 40) END FROM generate_series(1, 13000) n");
+        "INSERT INTO %s SELECT n %% 400, n, n * 0.37, '2020-01-01'::timestamptz + n * interval '7 minutes', nullif('memo ' || n %% 7, 'memo 0'), CASE WHEN n %% 50 = 0 THEN repeat(md5(n::text), 40) END, md5(n::text) || md5((-n)::text) FROM generate_series(1, 13000) n");
     for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
       while (listSegments(nodeIndex).size() < 2) {
         Thread.sleep(50);
