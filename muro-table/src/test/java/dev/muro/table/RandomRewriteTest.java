@@ -73,7 +73,10 @@ class RandomRewriteTest {
   private Catalog previousCatalog = catalog;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("muro.rewriteSeeds", 12));
+    // Seed 53 deletes a parent whose directory entry belongs to the shadow.
+    return IntStream.concat(
+            IntStream.range(0, Integer.getInteger("muro.rewriteSeeds", 12)), IntStream.of(53))
+        .distinct();
   }
 
   @ParameterizedTest

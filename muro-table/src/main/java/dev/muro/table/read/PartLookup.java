@@ -91,7 +91,9 @@ final class PartLookup implements PartReader {
     Bytes first = results.next().getValue();
     if (slice == UNKNOWN_SLICE) {
       slice = first == null ? UNKNOWN_SLICE : table.layout().findSlice(RowCodec.decode(first));
-      hasKeyEntry = first != null && !table.layout().mayHaveStaleKeys();
+      // A shadow's entry in a shared directory is deleted later in the statement than its row.
+      hasKeyEntry =
+          first != null && !table.layout().mayHaveStaleKeys() && !table.isBeingRewritten();
       done = first == null;
       consumeProbes(results, sink);
       return;
