@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The console and the lock views](console.md)
 - [Jobs and scrubbing](jobs-and-scrubbing.md)
 - [The cost of a narrow load](load-cost.md)
+- [Column segments](column-segments.md)
 - [Loads as sorted files](loading-sorted-files.md)
 - [Removing deleted data from the store](removing-deleted-data.md)
 - [Privileges are collected by the binder, and checked against the leased catalog](roles.md)

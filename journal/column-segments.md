@@ -1,0 +1,96 @@
+# Column segments
+
+## Problem
+
+A posting was stored as a row, again in an index, and again in a cache of column blocks: 92 bytes per copy, in the same LSM tree as the balances
+([two billion postings](two-billion-postings.md)). The first audit of a region after a restart took 53 s, because it rebuilt those blocks. With monthly slices in RocksDB, an
+account's last ten rows needed a slow seek in each of about four months.
+
+All figures here are from a shared virtual machine at a load average of 30 to 90. Unless stated, each is from one run.
+
+## Decision
+
+Past slices are stored as immutable column files **below the write-behind buffer**, as one more level under RocksDB. Nothing above `StoreReader` changes, so each replica seals by itself.
+Only the chosen option of each row was built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does a file know its columns? | It splits keys and rows at their type tags. A field becomes a number only if that number renders to the same bytes. | A schema in the file: rows of older schemas, index entries and version chains would each need a case. |
+| How is a deleted row hidden? | The writer turns a deletion inside a segment's range into a marker value. | Keeping the MVCC tombstone while a segment has the key: garbage collection, and every other caller of `delete`, would have to know about segments. |
+| How is a seal crash-safe without a write-ahead log? | The file's record and the range deletion are one batch. The file is synced before it, and a replaced file is deleted after a flush. | A manifest file of its own would be durable before the batches that the segment holds. |
+| How does a reader avoid RocksDB? | One bit per block, set before RocksDB gets a key of that block, and rebuilt by a scan at the start. | An overlay in memory would have to follow views. |
+| How does a reader survive a seal? | It repeats a read if the set of segments has changed meanwhile. The new set is published first, and is right with and without the batch. | A lock would let a preempted background thread stall the tellers. |
+| How are files read? | `pread` through the C library, and `preadv2(RWF_NOWAIT)` on the loops. | `FileChannel` is closed for all readers by the interrupt of one cancelled query. With `mmap`, a page fault blocks safepoints, and an I/O error is a signal. |
+| Where is the Bloom filter? | In the file, in pages of 256 bytes. | On the heap it would take 61 MB per region. |
+
+A deletion in a range that is being sealed for the first time abandons that seal. It leaves no marker, so the new segment would show the row between its publication and the batch.
+
+## Measured
+
+`SegmentBenchmark`: four months of 2 million postings, CPU time of one thread, three rounds.
+
+| | RocksDB, fully compacted | Segments |
+|---|---|---|
+| Bytes per row, without any index | 47 | 16.2 |
+| An account's rows of all four months | 72 to 77 µs | 19 to 28 µs |
+| An absent key above all stored ones; among them | 2.3 to 3.1 µs; 2.0 to 3.1 µs | 0.5 to 0.7 µs; 1.2 to 1.3 µs |
+| Two columns of a scan, per row | | 12 to 18 ns |
+| Sealing, per row | | 2.0 µs, of which about 30% reads RocksDB and 15% verifies the file |
+
+A third of a seek is the `pread` of its block, so blocks of 128 rows might be a little faster. That was not tried.
+
+One node of two cores, with a region's 732,000 accounts and six of its 24 months, since the scratch disk had no room for more:
+
+```sh
+muro bench steady --profile small --ids scattered --customers 293000 --accounts 732000 --history-rows 12200000 \
+  --history-months 6 --document-bytes 8 --load-connections 4 --rate 3000 --no-audits
+```
+
+| | Before, with 24 months | Now | Target |
+|---|---|---|---|
+| Bytes per posting, with its 8-byte document | 92 | 26 | 35 |
+| A month's totals by customer segment, idle | 0.84 s | 0.23 to 0.28 s in five runs; 0.5 s at a load average of 90 | 0.25 s |
+| The same, 3 s after a restart | 53 s | **7.2 s** | 1 s |
+| The month's sum alone: idle; after that first audit | | 0.04 s; 0.42 s | |
+| CPU of a backup: the first; again, unchanged | | 14.5 s; 5.5 s | |
+
+The first audit misses its target. It was not profiled. It runs in the interpreter beside the node's warm-up, and builds the column blocks of a million accounts and customers, which are not sealed.
+In the later ones, the scan takes 38%, of which building the keys is a third, and the path join's key comparisons take 32%.
+
+Sealing another table's slice of 2 million rows beside those tellers took about 5 s. Their p99 was 3.7 to 4.6 ms for reads and 5.6 to 6.2 ms for transfers, as in the 30 s before.
+
+## What went wrong
+
+| Observation | Cause | Change, and its result |
+|---|---|---|
+| Tellers started right after the load, at 3,000 operations/s, and missed 13%. In 40 s the node sealed 4 MB of 300. | Unsealed reads overloaded the node, and the sealer had idle priority and 0.05 cores. It also charged its waits for a core as work. | Rows that a load in key order has passed are sealed at once, at ordinary priority with 0.5 cores. 91% were sealed when the load ended, which took 132 s instead of 130. **The tellers were as overloaded as before.** |
+| Each read still spent its time in RocksDB. | The history ends two years before today, so a read sought 25 empty months first. Each seek opened iterators on 60 to 100 files of level 0. | The store remembers which past key spaces are empty. No operation was missed then, and the read p99 was 8 to 21 ms instead of 10 s. That build had other changes too. |
+| One load ran at 68,000 rows/s instead of 110,000. | Sealing shrank the slices faster than the load filled them. They seemed quiet, so their closing rewrite began during the load. | A shrinking slice now counts as changing. |
+
+I had expected sealing behind the load to lower the bytes written, since level 0's compaction drops sealed rows. It did not: 4.9 GB by the end of the load, with and without it.
+That compaction got too little CPU to matter, and took up to 70 s per job. The load also wrote a directory entry for every row, which the closing deleted afterwards.
+
+## Documents of the open month
+
+Tellers insert postings with documents in random key order. A test program wrote 400,000 of them, with 2,800 random bytes each, through the store's options.
+Memtables and levels had a fifth of their size, so this stands for a region's month of 5.6 GB. Each variant ran twice, alternately.
+
+| | Bytes written per byte | Compaction, µs per posting | Estimated size of 1,070 MB of documents |
+|---|---|---|---|
+| Today's options | 6.2, 6.4 | 46, 48 | 1,081 MB |
+| Blob files | 3.9, 3.8 | 53, 51 | 133 MB |
+| Blob files without garbage collection | 1.6, 1.6 | 25, 35 | 130 MB |
+| Level 0 compacted at 32 files, and a larger first level | 3.5, 3.8 | 22, 23 | 1,082 MB |
+
+At 8,000 postings a second, today's options thus need 0.4 cores and 150 MB/s (computed). **None of the alternatives was adopted.** Blob files save no CPU unless deleted values stay for ever.
+RocksDB also spreads their size over all keys, so the allocator would have seen 1,010 MB of narrow rows that take 52. A larger level 0 halves the cost, but every seek then opens four times as many iterators,
+which caused the overload above. A RocksDB instance or column family of their own would allow it for documents alone, and needs an atomic flush of both.
+
+## What remains
+
+- Documents of the open month, as above. A load's documents are also written a second time when they are sealed.
+- A load still passes through the memtables and level 0. Building segments from its commits directly would save that.
+- Backups hold rows, not segments, so a restore writes and seals them again. A snapshot remembers its shared files only until the node restarts, and still reads them at the location.
+- A changed row makes a scan read its block of 256 rows as rows until the rewrite. Changes all over a month were not timed, nor was a rebuild that ships segments.
+- Column blocks that were built before a seal stay until the next scan of their rows, or for a day.
+- A damaged index page keeps the store from opening, as a missing table file does.
