@@ -62,6 +62,21 @@ At 2,400/s, as medians of 12 alternating windows of 0.75 s:
 
 `KeyStateTable` had no switch. In the profiles, adding and removing pending keys fell from about 7 µs to 2.
 
+## Result
+
+c18afc5e and 58eb460c ran alternately three times, on copies of the same data, each after a restart and 42 s of warm-up. 58eb460c also has the cheaper row cache and other changes of that day.
+The figures are medians in µs per transfer, of six windows of 5 s at 7,000/s and three at 9,000/s.
+
+| Rate | Build | Leader's loop (range) | Sessions | Standby's loop | Other follower's loop | Latency p50, ms |
+|---|---|---|---|---|---|---|
+| 7,000/s | c18afc5e | 77 (69 to 93) | 68 | 24 | 20 | 33 |
+| 7,000/s | 58eb460c | 41 (38 to 45) | 86 | 21 | 12 | 25 |
+| 9,000/s | c18afc5e | 74 (63 to 75) | 68 | 21 | 19 | 104 |
+| 9,000/s | 58eb460c | 37 (36 to 39) | 79 | 17 | 11 | 29 |
+
+The loop's time halved, and misses the target by 2 to 6 µs. Loop and sessions together save only 12 to 18%.
+The standby's loop is cheaper here than in the first table, for both builds. The cause was not investigated.
+
 ## Wrong guesses
 
 | Guess | What happened |
@@ -69,3 +84,12 @@ At 2,400/s, as medians of 12 alternating windows of 0.75 s:
 | Batches save the leader much | Nothing measurable. An entry costs about 1 µs; the cost is per key. Followers gain 2 to 5 µs. Their main use is that the loop can sleep until the send. |
 | Preparation saves CPU time | At a steady rate it mostly moves it, from the loop to the sessions. |
 | Evaluated outcomes make cross-region transfers cheaper | 324, 193 and 173 µs on the three loops with them, and 316, 185 and 166 without, at 1,500/s. With all rows in memory, messages dominate. They stay because a follower with cold files then waits for no read (`SlowDiskTest`). |
+
+## What remains
+
+- **Stalls at the `deep` size.** On a6b5aef8, with 32 quiet cores, the p99 of home transfers was 136 to 471 ms above its baseline. The cause is unknown. Since 1e518200 a leader logs what a stalled group waits for (`Commits of`).
+- **Cross-region transfers** cost what they did. Interactive transfers, and commits from another node of the leader's site, still read their rows on the leader's loop, and were not timed again.
+- **Applying off the loop** was not built. Writing the store is 28% of the loop's remaining time, of which the row cache takes 22.
+- **Four indexes of pending keys** remain: `LockIndex`, `DeltaReservations`, `DeltaQueues` and `PrepareChains`. Together they take about 0.7 µs per transfer.
+- **A change stream per group** was not built. It must be fed in `GroupState.writeVersion` and `DeltaQueues`, because a write batch keeps only a key's last version.
+- **Not measured:** the log's growth from evaluated rows, and the gain of 5f641ad7, which marks absent keys as inserts.
