@@ -156,6 +156,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Infinite dates and timestamps](infinite-dates.md)
 - [Float functions that agree on all machines](portable-float-functions.md)
 - [Planning and running queries](query-execution.md)
+- [Reading only the needed rows](reading-only-needed-rows.md)
 - [Evaluating a subplan once](single-evaluation.md)
 - [Making skew splitting pay](skew-splitting.md)
 - [The SQL front end](sql-front-end.md)

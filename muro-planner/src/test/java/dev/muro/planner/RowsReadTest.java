@@ -3,6 +3,7 @@ package dev.muro.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.exec.ResultCursor;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.PostgresServer;
 import dev.muro.types.EvaluationContext;
 import java.io.IOException;
@@ -61,6 +62,29 @@ class RowsReadTest {
       }
     }
     assertions.assertAll();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "range-reads-childless-parents", message = "rows read for one row")
+  void minimumSkipsParentsWithoutChildren() {
+    try (TestCluster cluster = new TestCluster(128 << 20)) {
+      cluster.execute(
+          """
+          CREATE TABLE customers (id int PRIMARY KEY);
+          CREATE TABLE orders (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers);
+          CREATE TABLE open_orders (order_id int PRIMARY KEY REFERENCES orders);
+          INSERT INTO customers SELECT generate_series(0, 99);
+          INSERT INTO orders SELECT n, n % 100 FROM generate_series(1, 3000) n;
+          INSERT INTO open_orders SELECT generate_series(2001, 3000)
+          """);
+      cluster.analyzeTables();
+      cluster.store.returnedRowCount.set(0);
+
+      assertThat(cluster.query("SELECT min(order_id) FROM open_orders")).containsExactly("2001");
+      assertThat(cluster.store.returnedRowCount.get())
+          .as("rows read for one row")
+          .isLessThanOrEqualTo(MAX_READ_FACTOR * MIN_EXPECTED_READ_COUNT);
+    }
   }
 
   /** Runs {@code statement} with literals, and twice with parameters, in and outside a writer. */
