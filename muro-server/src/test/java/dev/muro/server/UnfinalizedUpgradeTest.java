@@ -9,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.Membership;
 import dev.muro.server.membership.ClusterCreation;
 import dev.muro.server.membership.DirectoryState;
+import dev.muro.server.membership.MembershipProtocol;
 import dev.muro.server.membership.NodeIdentity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Until an upgrade is finalized, the cluster stores only what the previous release can read. */
@@ -41,6 +44,29 @@ class UnfinalizedUpgradeTest {
       }
     }
     assertThat(hasIngestedFile).isTrue();
+  }
+
+  @Test
+  @Timeout(120)
+  void pastSliceIsSealedOnlyAfterTheUpgrade() throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 9);
+        Connection connection = cluster.connect(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE events (id int PRIMARY KEY, day date, reference text)",
+          "ALTER TABLE events SET (slice_column = day, slice_bounds = '2020-02-01')",
+          "INSERT INTO events SELECT g, '2020-01-01', md5(g::text) || md5((-g)::text) FROM generate_series(1, 8000) g");
+      Path store = cluster.getDataDirectory(0).getStoreDirectory();
+      // A finalized node seals a slice within 11 s of its last write.
+      Thread.sleep(Duration.ofSeconds(12));
+      assertThat(store.resolve("format-4")).exists();
+      assertThat(store.resolve("segments")).doesNotExist();
+      var _ = MembershipProtocol.finalizeUpgrade(cluster.openSession());
+      while (!Files.exists(store.resolve("segments/1.segment"))) {
+        Thread.sleep(20);
+      }
+      assertThat(store.resolve("format-5")).exists();
+    }
   }
 
   @Test
