@@ -59,6 +59,9 @@ In the later ones, the scan takes 38%, of which building the keys is a third, an
 
 Sealing another table's slice of 2 million rows beside those tellers took about 5 s. Their p99 was 3.7 to 4.6 ms for reads and 5.6 to 6.2 ms for transfers, as in the 30 s before.
 
+A second site then got its copies over a link of 400 Mbit/s. The group of the 12.2 million sealed rows, 313 MB, took 7.1 s, which is 88% of the link. Just before, the group of the unsealed tables, 92 MB, got 28%.
+A restore of the backup that shared its files gave the same count and sum.
+
 ## What went wrong
 
 | Observation | Cause | Change, and its result |
@@ -91,6 +94,6 @@ which caused the overload above. A RocksDB instance or column family of their ow
 - Documents of the open month, as above. A load's documents are also written a second time when they are sealed.
 - A load still passes through the memtables and level 0. Building segments from its commits directly would save that.
 - Backups hold rows, not segments, so a restore writes and seals them again. A snapshot remembers its shared files only until the node restarts, and still reads them at the location.
-- A changed row makes a scan read its block of 256 rows as rows until the rewrite. Changes all over a month were not timed, nor was a rebuild that ships segments.
+- A changed row makes a scan read its block of 256 rows as rows until the rewrite. Changes all over a month were not timed.
 - Column blocks that were built before a seal stay until the next scan of their rows, or for a day.
 - A damaged index page keeps the store from opening, as a missing table file does.
