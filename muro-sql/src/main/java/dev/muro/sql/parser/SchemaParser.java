@@ -360,6 +360,13 @@ final class SchemaParser {
     tokens.rejectUnsupported("tablespace");
     if (tokens.accept("with", "(")) {
       while (!tokens.isAt(")") && !tokens.isAtStatementEnd()) {
+        for (String name :
+            List.of("column_groups", "slice_column", "slice_bounds", "clustering_path")) {
+          if (tokens.isAt(name, "=")) {
+            throw SqlErrors.createUnsupported(
+                "the parameter " + name + " outside ALTER TABLE ... SET");
+          }
+        }
         tokens.next();
       }
       tokens.expect(")");

@@ -111,6 +111,7 @@ class SqlParserTest {
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
           CREATE INDEX ON t (a) NULLS NOT DISTINCT                | NULLS NOT DISTINCT
           CREATE VIEW v AS SELECT 1 WITH CHECK OPTION             | CREATE VIEW
+          CREATE TABLE t (a int) WITH (slice_column = a)          | slice_column outside ALTER TABLE
           LISTEN c                                                | LISTEN
           COPY t TO 'file'                                        | server file
           """)
