@@ -56,6 +56,8 @@ The default can change once tails survive such a change, and a run on several si
 
 ## Not done
 
+- The allocator still cuts a slice of the earlier form off a large table with wide rows, without a payback test, so that inserts can move without the history.
+  An insert into a whole slice would probe that history until it is closed. Remove the trigger when `slicing` is on by default.
 - A load writes a directory entry for every row, which the closing then drops.
 - An existing table that is sliced as it grows keeps its history in one slice. Cutting that by month in one rewrite copies nearly all of it. A rewrite per month would scan
   the whole old slice each time, because its rows are ordered by parent.

@@ -115,7 +115,9 @@ public final class SliceMaintainer {
     if (!layout.isSliced()) {
       if (slicesHistories && estimateSize(layout.listKeySpaces()) >= MIN_HISTORY_BYTES) {
         int column = MonthlySlices.findTimeColumn(catalog, table).orElseThrow();
-        var _ = startChange(catalog, MonthlySlices.addNextBound(table, column, getNow()), "slice");
+        LayoutChange.Fragment change = MonthlySlices.addNextBound(table, column, getNow());
+        var _ =
+            startChange(catalog, change.withWholeSlices(table, /* hasHistory= */ true), "slice");
       }
       return;
     }

@@ -134,7 +134,7 @@ public final class RewriteService implements LayoutRewriter {
     return runBlocking(
         () ->
             startJob(
-                    stored -> plan.applyTo(stored.catalog(), store.getTopology()),
+                    stored -> plan.applyTo(stored.catalog()),
                     () -> null,
                     EvaluationContext.EMPTY,
                     reason,
