@@ -13,7 +13,25 @@ With 2 billion postings, one node led both groups of the hot region at 98% while
 | Scale the unit costs of placements by the measured ratio | Not built, for the same reason: every quiet site would look overloaded at its peak, and its region would be cut into two-phase commits. |
 | A curve per node from modelled work to measured utilization | Chosen. The model supplies the mix and the roles, and the measurement supplies speed, misses and batching. |
 
-The curve is a power function through the nearest measured level. A period counts only if the work was steady before and after it, since the sample window lags the utilization.
+I first took a power of the work, with a fitted exponent. But the exponent fell from 0.66 to 0.37 as the node filled, so it put the capacity too low. The cost per request instead falls linearly
+with the utilization u, as 1 + r × (1 − u): only a request that finds the node idle pays for waking it. The default r of 2.5 is from the first table's last two points.
+
+pgbench sent 30 point reads per 4 updates to 100,000 rows on one node, with the quick compiler, on a shared machine. Each row is one run of 50 s. The capacity is that of a closed loop, before and after.
+The last column is computed from the same measurements with r = 2.5, and was not run.
+
+| Node | Measured capacity | Rate; utilization | Power function | Cost of waking |
+|---|---|---|---|---|
+| One core | 29,600; 32,800 | 1,480; 0.18 | 26,300 | 25,100 |
+| | | 5,920; 0.45 | 19,500 | 31,200 |
+| | | 14,780; 0.76 | 23,200 | 31,100 |
+| Two cores | 60,300; 91,300, with pgbench on one core | 3,020; 0.24 | 32,500 | 36,500 |
+| | | 12,060; 0.41 | 84,600 | 72,800 |
+| | | 30,150; 0.57 | 120,500 | 109,700 |
+
+So the target of 20% is met from 45% utilization on the node that r was fitted to, and about met from 41% on the other. From a twentieth of the capacity, the prediction is 20 to 60% too low,
+because timers and compilation count as requests. Sites of several nodes and a lost site were tested only in virtual time.
+
+A period counts only if the work was steady before and after it, since the sample window lags the utilization.
 The median of five periods omits compilation and single audits.
 
 A saturated leader uses the site's present ratio of measured to modelled work instead, because it needs no extension. It moves a whole group only, so that no commit gains a phase.
@@ -25,6 +43,8 @@ The allocator leaves the standby only before an announced peak. A successor has 
 Each sample carries its duration. `MoveEvaluator` compares the mean of the operations on a group before a move and from 3 s after it. It undoes a move only if 85% of the operations come from the same sites,
 the rise exceeds 25% by three standard errors twice, and the model predicted a fall. The end of a spike or a busy moment would otherwise undo right moves.
 A held group could not follow an outage, so an undone move forbids only its own leader site and leases.
+
+On a running cluster the first version recorded no latency at all: the filter of hint misses rebuilt each sample without it, and the search's tests bypass that filter. `AllocatorNodeTest` now checks it end to end.
 
 ## What remains
 

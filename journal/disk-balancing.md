@@ -47,6 +47,15 @@ to spread the leaders, as they did before (940 GB).
 Four sites of two nodes shared a `tmpfs` of 900 MB per site. In the first run the load stopped for good: `hq` held 447 MB of live bytes and 283 MB of logs, and refused new data,
 while the allocator still assumed the whole disk. It also gave `hq` its leader back ten times, which the node refused. Now a file system that has refused data for a minute has its present capacity, and gets no leader.
 
+One further run of each version loaded four regions of 124 MB onto those disks, on two cores of a shared machine:
+
+| Version | Result | Moves to free a disk |
+|---|---|---|
+| 0.6.0 | The load failed with 53100. | One done, and three still running at the failure |
+| Now | The load ended, and every answer of the following traffic was right. | One: `hq` gave up the fourth region that it held. |
+
+That one copy is a quarter of this tiny data, so the run confirms that nothing returns, not the 5%. The logs also kept `hq` just below the space at which it leads, so its region was led at `r03`.
+
 ## The size of a group
 
 A cut costs a second participant for each commit that spans it. A large group costs its indivisibility, which I took as its bytes times the duration of their copy.

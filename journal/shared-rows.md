@@ -10,6 +10,22 @@ On seven sites, the allocator missed a forced layout by 2.8 times for payee chec
 | One site updates a child table of every region. | No candidate placed a child table apart from its parent. |
 | Spikes of 25 s rotate among three sites. | A timer of 40 s rejected them, whatever they cost. |
 
+## Measured
+
+Seven sites of one node ran on two cores of a shared machine, under open-loop pgbench, which checks no answers. Each figure is the mean response time of one run. Those of 0.6.0 are from an earlier day.
+
+| Workload | 0.6.0 | Now | Forced layout, now | Target |
+|---|---|---|---|---|
+| Payee checks | 26.5 ms | 8.1 ms | 7.5 ms | 1.25 times: met |
+| Card switch | 35.4 ms | 6.8 ms | 6.5 ms | 1.25 times: met |
+| Rotating spikes, six with a round every 2 s on the last 3 s | 60.6 ms | 25.6 ms | 14.1 ms | 1.5 times: missed |
+| The same, nine with a round every second on the last 2 s | | 23.8 ms | | 1.5 times: missed |
+
+The forced schedule knows each spike's start and has its copies already. Each second until a leader follows adds about 2.2 ms (computed), and the target leaves three.
+Reports once a second, two of them as evidence, and the transfer take about that long, and the first three spikes also wait for their copies. The next step is that the leader itself notices where its requests come from.
+
+Column groups still cannot follow their own users: a row's lock is in group 0.
+
 ## Leases by key
 
 `LeaseConflicts` counts the pairs of a sampled read and a sampled write that meet, plus one. That fraction scales the commits in the lease formula. Above about 65 written keys a second
@@ -33,6 +49,7 @@ three seconds without its leader, and 15 minutes of a larger majority. The bound
 | Never moving | 1.7 | 3.5 to 3.9 |
 | Three copies and the timer | 1.45 to 1.50 | 2.39 to 2.74 |
 | By price | 1.13 to 1.23 | 1.32 to 1.44 |
+| The same on the last 2 s once sites compete | 1.12 to 1.21 | 1.32 to 1.42 |
 
 The former mode `follow-spikes` scored 1.14 to 1.49 here, but it kept the timer, and so ignored spikes of 25 s. It is now part of `joint`.
 This reverses [an earlier decision](bugs/rotating-spikes-add-copies.md) for three copies: a site's copy is now bounded by its price, and is made once.

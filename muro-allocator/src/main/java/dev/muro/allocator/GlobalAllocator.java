@@ -124,6 +124,7 @@ final class GlobalAllocator {
   private @Nullable AllocationSearch search;
   private @Nullable CostModel costModel;
   private CpuCurves cpuCurves = CpuCurves.NONE;
+  private boolean followsSpikes;
   private boolean stopped;
   private long roundCount;
   private long policyLoadCount;
@@ -236,6 +237,9 @@ final class GlobalAllocator {
 
   /** A round's cost grows with the groups, even if it finds nothing to do. */
   private int computeRoundTicks() {
+    if (followsSpikes) {
+      return 1;
+    }
     return wasRoundIdle && window.isEmpty()
         ? Math.clamp(
             reportedGroups.size() / GROUPS_PER_IDLE_TICK, ROUND_TICKS, MAX_IDLE_ROUND_TICKS)
@@ -287,6 +291,7 @@ final class GlobalAllocator {
                 (result, failure) -> {
                   searching = false;
                   cpuCurves = loadedSearch.getCpuCurves();
+                  followsSpikes = loadedSearch.isFollowingSpikes();
                   wasRoundIdle =
                       failure == null
                           && result.decisions().isEmpty()

@@ -59,7 +59,7 @@ public record AllocatorPolicy(
      * Off, because every commit then waits for ten sites; see journal/joint-search.md.
      */
     REPLICATE_HOT,
-    /** The same as {@code JOINT}. Policies of releases up to 0.6.0 store it. */
+    /** The same as {@code JOINT}. Releases up to 0.6.0 followed spikes only in this mode. */
     FOLLOW_SPIKES;
 
     /** Returns whether fragmentation, placement and plans are chosen together. */
@@ -69,7 +69,7 @@ public record AllocatorPolicy(
 
     /** Returns the name that SQL uses. */
     public String getSqlName() {
-      return (isJoint() ? JOINT : this).name().toLowerCase(Locale.ROOT).replace('_', '-');
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 

@@ -21,6 +21,7 @@ public final class AllocationSearch {
   private final MoveHistories histories;
   private final MoveEvaluator evaluator = new MoveEvaluator();
   private double lastRoundSeconds;
+  private boolean followsSpikes;
 
   /** Creates a search that continues where the one that produced {@code memory} stopped. */
   public AllocationSearch(SearchMemory memory, double nowSeconds) {
@@ -59,7 +60,13 @@ public final class AllocationSearch {
     planStorage(round, workload);
     new GroupMerger(round).planMerges();
     evaluator.recordDecisions(round, workload);
+    followsSpikes = round.hasCompetingSites;
     return round.listDecisions();
+  }
+
+  /** Returns whether a leader follows spikes, for which rounds should be as frequent as reports. */
+  public boolean isFollowingSpikes() {
+    return followsSpikes;
   }
 
   /** Returns the measured latency around each recent move that had enough requests. */

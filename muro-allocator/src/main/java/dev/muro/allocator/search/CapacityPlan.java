@@ -55,19 +55,18 @@ public final class CapacityPlan {
     Map<NodeId, Double> siteCores = plan.sumCores(1, 0);
     double minListedCores =
         MIN_LISTED_SHARE * siteCores.values().stream().max(Double::compare).orElse(0.0);
-    double exponent = curves.fitExponent();
+    double wakeRatio = curves.fitWakeRatio();
     return plan.sumCores(scenario.operationsPerSecond() / presentRate, 1).entrySet().stream()
         .filter(entry -> siteCores.getOrDefault(entry.getKey(), 0.0) > minListedCores)
         .map(
             entry ->
                 new NodeUtilization(
                     entry.getKey(),
-                    curves
-                        .getCurve(
-                            entry.getKey(),
-                            cluster.getResources(entry.getKey()).coreCount(),
-                            exponent)
-                        .applyAsDouble(entry.getValue())))
+                    curves.predictUtilization(
+                        entry.getKey(),
+                        cluster.getResources(entry.getKey()).coreCount(),
+                        entry.getValue(),
+                        wakeRatio)))
         .sorted(Comparator.comparingDouble(NodeUtilization::utilization).reversed())
         .toList();
   }

@@ -5,67 +5,81 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Each node's measured utilization as a function of its {@link NodeWork}. It holds what the model's
- * unit costs lack: the machine's speed, the statements, and cache misses. Batching makes a request
- * cheaper under load, so the function is a power of the work. Immutable. See
- * journal/capacity-planning.md.
+ * unit costs lack: the machine's speed, the statements, and cache misses. A request that finds the
+ * node idle also pays for waking it, so its cost falls linearly with the utilization. Immutable.
+ * See journal/capacity-planning.md.
  *
  * @param pointsByNode in ascending order of work
  */
 public record CpuCurves(Map<NodeId, List<Point>> pointsByNode) {
   public static final CpuCurves NONE = new CpuCurves(Map.of());
 
-  /** The exponent until the nodes have been measured at several loads. */
-  private static final double DEFAULT_EXPONENT = 0.6;
+  /**
+   * What a request costs more at an idle node, as a multiple of its cost at a saturated one, until
+   * the nodes have been measured at several loads.
+   */
+  private static final double DEFAULT_WAKE_RATIO = 2.5;
 
-  /** The default counts as much as one node that was measured at loads 1.4 times apart. */
-  private static final double DEFAULT_EXPONENT_WEIGHT = 0.1;
+  /** A ratio that is 1 from the default must explain an error of 5% in one point. */
+  private static final double DEFAULT_RATIO_WEIGHT = 0.0025;
 
-  private static final double MIN_EXPONENT = 0.4;
+  private static final double WAKE_RATIO_STEP = 0.1;
+  private static final int WAKE_RATIO_STEP_COUNT = 50;
 
-  /** Below this utilization, a node's timers and reports hide its requests. */
-  private static final double MIN_FITTED_UTILIZATION = 0.1;
+  /** Below this utilization, a node's timers and reports hide the shape of its curve. */
+  private static final double MIN_FITTED_UTILIZATION = 0.25;
 
   /** The {@code utilization} of a node under the modelled {@code workCores}. */
   public record Point(double workCores, double utilization) {
+    /** Returns the work that would saturate the node, if waking it costs {@code wakeRatio}. */
+    double computeCapacityCores(double wakeRatio) {
+      return workCores * (1 + wakeRatio * (1 - utilization)) / utilization;
+    }
+
     double computeLogDistance(double otherCores) {
       return Math.abs(Math.log(otherCores / workCores));
     }
   }
 
-  /** Returns the function of {@code node}. One without measurements gets the model's figure. */
-  DoubleUnaryOperator getCurve(NodeId node, int coreCount, double exponent) {
+  /** Returns the utilization of {@code node}. One without measurements gets the model's figure. */
+  double predictUtilization(NodeId node, int coreCount, double workCores, double wakeRatio) {
     List<Point> points = pointsByNode.getOrDefault(node, List.of());
-    return workCores -> {
-      if (points.isEmpty() || workCores <= 0) {
-        return workCores / coreCount;
-      }
-      Point nearest =
-          Collections.min(
-              points, Comparator.comparingDouble(point -> point.computeLogDistance(workCores)));
-      double utilization =
-          nearest.utilization() * Math.pow(workCores / nearest.workCores(), exponent);
-      // A saturated node's batches grow no further.
-      return utilization <= 1 ? utilization : Math.pow(utilization, 1 / exponent);
-    };
+    if (points.isEmpty() || workCores <= 0) {
+      return workCores / coreCount;
+    }
+    Point nearest =
+        Collections.min(
+            points, Comparator.comparingDouble(point -> point.computeLogDistance(workCores)));
+    double load = workCores / nearest.computeCapacityCores(wakeRatio);
+    return load >= 1 ? load : load * (1 + wakeRatio) / (1 + wakeRatio * load);
   }
 
-  /** Returns the exponent that fits all nodes best, by least squares of the logarithms. */
-  double fitExponent() {
-    double covariance = DEFAULT_EXPONENT_WEIGHT * DEFAULT_EXPONENT;
-    double variance = DEFAULT_EXPONENT_WEIGHT;
+  /** Returns the wake ratio with which the points of each node agree best on its capacity. */
+  double fitWakeRatio() {
+    return IntStream.rangeClosed(0, WAKE_RATIO_STEP_COUNT)
+        .mapToObj(step -> step * WAKE_RATIO_STEP)
+        .min(Comparator.comparingDouble(this::sumSquaredErrors))
+        .orElseThrow();
+  }
+
+  private double sumSquaredErrors(double wakeRatio) {
+    double sum = DEFAULT_RATIO_WEIGHT * Math.pow(wakeRatio - DEFAULT_WAKE_RATIO, 2);
     for (List<Point> points : pointsByNode.values()) {
-      List<Point> fitted =
-          points.stream().filter(point -> point.utilization() >= MIN_FITTED_UTILIZATION).toList();
-      for (Point point : fitted) {
-        double logWork = Math.log(point.workCores() / fitted.getLast().workCores());
-        covariance += logWork * Math.log(point.utilization() / fitted.getLast().utilization());
-        variance += logWork * logWork;
+      for (Point point : points) {
+        if (point.utilization() >= MIN_FITTED_UTILIZATION) {
+          sum +=
+              Math.pow(
+                  Math.log(
+                      point.computeCapacityCores(wakeRatio)
+                          / points.getLast().computeCapacityCores(wakeRatio)),
+                  2);
+        }
       }
     }
-    return Math.clamp(covariance / variance, MIN_EXPONENT, 1);
+    return sum;
   }
 }

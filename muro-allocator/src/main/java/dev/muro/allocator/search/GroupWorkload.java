@@ -133,7 +133,12 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
 
   /** Returns the group with only its newest accesses: as few as are significant. */
   GroupWorkload selectRecent(double nowSeconds, double windowSeconds) {
-    double seconds = MIN_RECENT_SECONDS;
+    return selectRecent(nowSeconds, windowSeconds, MIN_RECENT_SECONDS);
+  }
+
+  /** The same with at least the accesses of the last {@code minSeconds}. */
+  GroupWorkload selectRecent(double nowSeconds, double windowSeconds, double minSeconds) {
+    double seconds = minSeconds;
     Set<Integer> samples = new HashSet<>();
     int start = observations.size();
     for (; start > 0; start--) {

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
 final class PlacementPlanner {
+  /** Where sites compete, the next spike is expected, so two reports of each are enough. */
+  private static final double COMPETING_RECENT_SECONDS = 2;
+
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
 
@@ -62,7 +65,17 @@ final class PlacementPlanner {
     }
     recordEvidence();
     GroupWorkload recent = options.getGroup().selectRecent(nowSeconds, round.times.windowSeconds());
-    if (followSpikes(recent) || isInLull(recent) || followClients(recent) || canSkipSearch()) {
+    boolean competes = history.competingSites.hasSeveralSites(nowSeconds);
+    round.hasCompetingSites |= competes;
+    if (followSpikes(
+            competes
+                ? options
+                    .getGroup()
+                    .selectRecent(nowSeconds, round.times.windowSeconds(), COMPETING_RECENT_SECONDS)
+                : recent)
+        || isInLull(recent)
+        || followClients(recent)
+        || canSkipSearch()) {
       return;
     }
     MoveOption best = options.findBestForWhole();

@@ -35,6 +35,10 @@ final class RoundContext {
   final DiskUsage disks;
   final NodeChooser nodeChooser;
   final FamilyAlignment alignment;
+
+  /** Whether a leader follows spikes, so that its clients wait for the next round. */
+  boolean hasCompetingSites;
+
   private final Margins margins;
   private final Set<SiteId> profiledSites;
   private final Map<PlacementConstraint, PlacementSearch> searches = new HashMap<>();

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Predictions for nodes of different speeds, whose utilization is a power of their work. */
+/** Predictions for nodes of different speeds, whose wake ratio is not the default. */
 class CapacityPlanTest extends SyntheticClusterTestBase {
   private static final SiteId HOT_SITE = new SiteId(3);
-  private static final double EXPONENT = 0.8;
+  private static final double WAKE_RATIO = 1;
 
   @BeforeEach
   void measureTwoLoads() {
@@ -77,9 +77,11 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
               state, GroupWorkload.attributeMeasuredWorkload(state, cluster.getWorkload()))
           .forEach(
               (node, cores) -> {
-                double slowdown = 1 + 0.1 * (node.value() % 4);
+                double load = cores * (1.2 + 0.1 * (node.value() % 4));
                 cluster.resources.put(
-                    node, new NodeResources(2, 1L << 40, slowdown * Math.pow(cores, EXPONENT)));
+                    node,
+                    new NodeResources(
+                        2, 1L << 40, load * (1 + WAKE_RATIO) / (1 + WAKE_RATIO * load)));
               });
       cluster.run(2, sources);
     }
