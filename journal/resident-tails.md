@@ -84,7 +84,8 @@ About half of a write's time is misses of the processor's cache. Two changes add
 - **Two containers remain:** pages for whole spans, and the ring for recent results, with its cached scans for the operators and for writers. One cache of sparse and complete pages would delete the ring, but needs eviction by entry.
   So far the ring only gives its memory to the spans when they lack some. That was not measured at full size.
 - **A restart loads the tails again,** for 29 s of CPU time, or about 150 s at the budget of a saturated node. Writing the pages to a file at a clean stop would avoid that.
-- **A new or closed slice changes the shape,** so all tails are loaded again.
+- **A new or closed slice changes the shape,** so all tails are loaded again. Cold tails over slices gave a read p99 of about 2 s for 5 to 10 s on one node, and the cause is not profiled.
+  On `deep` with slices, dfad5e29 missed over 40% of the operations. A rewrite never ended there, which probably suspended the tails, so tails over slices are not yet measured at full size.
 - **A read that meets a pending write does not use the tail.** In a sliced table it runs as operators.
 - **Only read programs ask for tails,** so a query in a transaction block, or one that computes a string, still reads the index and the rows.
 - **A remote read costs its gateway as much as before.** Its time is spread over wake-ups, TLS and system calls.
