@@ -52,7 +52,11 @@ bounds now keeps the tails, and the merge of empty months is a rewrite of its ow
 
 A tail's shape lists the slices, so each change of them discards all tails, and a tail over slices loads more slowly than one from an index.
 At 3,000 operations/s, 1,095 operations missed after the merge, and the read p99 was 1.8 s after the closing. A month's new bound is added a week before its end, which can be payday.
-The default can change once tails survive such a change, and a run on several sites confirms the figures.
+
+On `deep`, dfad5e29 with slicing on missed 41 to 47% in three runs. One rewrite, probably the closing, never finished: "did not answer a SPAN_PASS request within 4000 ms".
+That build still suspended the tails during a rewrite. The timeout is undiagnosed. A suspect is `UnchangedRows.findPrefix`, which reads a page of up to 2 MiB from each of 24 slices without looking at the step's deadline.
+
+The default can change once that pass finishes, tails survive a change of the slices, and a run on several sites confirms the figures.
 
 ## Not done
 
