@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,6 +184,47 @@ class DirectQueryTest {
       }
     }
     assertThat(readCounter("muro_tail_reads_total")).isGreaterThan(100);
+  }
+
+  /** Key spaces hold copies of other slices' rows during these rewrites. */
+  @Test
+  void tailsAnswerWhileTheSliceBoundsChange() throws Exception {
+    Random random = new Random(1);
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
+      TestCluster.executeSql(
+          admin,
+          "CREATE TABLE visits (place int, id int, day int NOT NULL, PRIMARY KEY (place, id))",
+          "CREATE INDEX ON visits (place, day)",
+          "ALTER TABLE visits SET (slice_column = day, slice_bounds = '10, 20')",
+          "INSERT INTO visits SELECT n % 7, n, n * 11 % 30 FROM generate_series(0, 41) n");
+      for (String bounds : List.of("5, 10, 20, 25", "20")) {
+        String change = "ALTER TABLE visits SET (slice_bounds = '%s')".formatted(bounds);
+        FutureTask<?> rewrite = new FutureTask<>(() -> TestCluster.executeSql(admin, change));
+        Thread.startVirtualThread(rewrite);
+        long initialCount = readCounter("muro_tail_reads_total");
+        int readCount = 0;
+        for (; !rewrite.isDone(); readCount++) {
+          int id = random.nextInt(42);
+          if (readCount % 8 == 7) {
+            TestCluster.executeSql(
+                client,
+                "UPDATE visits SET day = %d WHERE place = %d AND id = %d"
+                    .formatted(random.nextInt(30), id % 7, id));
+          }
+          String sql =
+              "SELECT id, day FROM visits WHERE place = ? ORDER BY day %1$s, id %1$s LIMIT 4"
+                  .formatted(readCount % 2 == 0 ? "ASC" : "DESC");
+          assertThat(runQuery(client, Route.DIRECT, sql, id % 7))
+              .as("%s with %d during %s", sql, id % 7, change)
+              .isEqualTo(runQuery(client, Route.OPERATORS, sql, id % 7));
+        }
+        rewrite.get();
+        assertThat(readCounter("muro_tail_reads_total") - initialCount)
+            .as("tail reads among %d", readCount)
+            .isGreaterThanOrEqualTo(readCount / 2);
+      }
+    }
   }
 
   /** The reference reads the rows, since its condition is no key of an index. */

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param remainingBytes the estimated size of the rest of the range
  */
 public record CacheChunk(List<PageImage> pages, long remainingBytes) {
+  /** Pages take up to about this multiple of the bytes of their rows in a column segment. */
+  private static final double MAX_EXPANSION = 6;
+
   /**
    * Reads about the first {@code maxBytes} of {@code range}, or of the tails of its parents if
    * {@code tailShape} is set. Each entry has a state that it had during the call. Blocking.
@@ -42,10 +45,14 @@ public record CacheChunk(List<PageImage> pages, long remainingBytes) {
     }
     Bytes end = pages.isEmpty() ? range.start() : pages.getLast().range().end();
     Span remainder = new Span(end, range.end());
-    if (tailShape == null) {
-      return new CacheChunk(pages, store.estimateSizeBytes(remainder));
-    }
     long chunkBytes = pages.stream().mapToLong(page -> page.content().length()).sum();
+    if (tailShape == null) {
+      long storedBytes =
+          remainder.isEmpty() ? 0 : store.estimateSizeBytes(new Span(range.start(), end));
+      double expansion =
+          storedBytes == 0 ? 1 : Math.clamp((double) chunkBytes / storedBytes, 1, MAX_EXPANSION);
+      return new CacheChunk(pages, (long) (expansion * store.estimateSizeBytes(remainder)));
+    }
     double tailShare =
         (double) chunkBytes
             / Math.max(1, estimateRowBytes(store, new Span(range.start(), end), tailShape));

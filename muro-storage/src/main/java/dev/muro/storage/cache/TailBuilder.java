@@ -87,15 +87,14 @@ final class TailBuilder {
   private void addIndexEntry(StoreReader store, int sourceIndex, Bytes key, Bytes versions) {
     timestamp = Math.max(timestamp, Mvcc.decodeNewestTimestamp(versions));
     Bytes value = Mvcc.decodeNewestValue(versions);
-    if (value == null) {
+    Bytes sortKey = key.slice(parentKey.length(), key.length());
+    if (value == null || !shape.containsSortKey(sourceIndex, sortKey)) {
       return;
     }
     Bytes rowKey = encodeRowKey(shape.sources().get(sourceIndex), value);
     Bytes rowVersions = store.get(rowKey);
     TailRow row = rowVersions == null ? null : addCandidate(sourceIndex, rowKey, rowVersions);
-    if (failure == null
-        && (row == null
-            || !row.getSortKey(shape).startsWith(key.slice(parentKey.length(), key.length())))) {
+    if (failure == null && (row == null || !row.getSortKey(shape).startsWith(sortKey))) {
       failure = Tail.UNKNOWN;
     }
   }
@@ -106,7 +105,7 @@ final class TailBuilder {
     return TailShape.createStoreKey(source.keySpaceId(), suffix, 0, suffix.length());
   }
 
-  /** Returns the row in the stored entry of {@code key}, or null if it is deleted. */
+  /** Returns the row in the stored entry of {@code key}, or null if it is deleted or misplaced. */
   @Nullable TailRow addCandidate(int sourceIndex, Bytes key, Bytes versions) {
     timestamp = Math.max(timestamp, Mvcc.decodeNewestTimestamp(versions));
     Bytes value = Mvcc.decodeNewestValue(versions);
@@ -118,6 +117,9 @@ final class TailBuilder {
             sourceIndex,
             key.slice(parentKey.length(), key.length()),
             value.length() > Tail.MAX_BYTES ? shape.projectRow(value) : value);
+    if (row.isMisplaced(shape)) {
+      return null;
+    }
     failure = row.isOversized(shape) ? Tail.TOO_LARGE : failure;
     candidates.add(row);
     return row;

@@ -109,11 +109,13 @@ final class TailCache {
         key.length() + (versions == null ? 0 : versions.length()),
         tail -> {
           Bytes value = versions == null ? null : Mvcc.decodeNewestValue(versions);
+          TailRow row =
+              value == null ? null : new TailRow(sourceIndex, childKey, shape.projectRow(value));
           return tail.applyWrite(
               shape,
               sourceIndex,
               childKey,
-              value == null ? null : new TailRow(sourceIndex, childKey, shape.projectRow(value)),
+              row == null || row.isMisplaced(shape) ? null : row,
               versions == null ? 0 : Mvcc.decodeNewestTimestamp(versions));
         });
   }

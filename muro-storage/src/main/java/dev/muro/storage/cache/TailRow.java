@@ -27,6 +27,13 @@ final class TailRow {
         || (value.isEmpty() && shape.columns() != TailShape.WHOLE_VALUES);
   }
 
+  /** Returns whether this row is a copy of one that belongs to another source. */
+  boolean isMisplaced(TailShape shape) {
+    return shape.sources().size() > 1
+        && !isOversized(shape)
+        && !shape.containsSortKey(sourceIndex, getSortKey(shape));
+  }
+
   boolean hasKey(int otherSourceIndex, Bytes otherChildKey) {
     return sourceIndex == otherSourceIndex && childKey.equals(otherChildKey);
   }

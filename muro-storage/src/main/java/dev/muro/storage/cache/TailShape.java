@@ -44,8 +44,15 @@ public record TailShape(
    *
    * @param indexKeySpaceId an index of exactly these rows, whose keys are the parent, the sort
    *     columns and possibly the rest of the row's key; or {@link #NO_INDEX}
+   * @param minSortKey the source has the sort keys from this one up to that of the next higher
+   *     source. Its other rows are copies that a rewrite of the slices has made, and are ignored
    */
-  public record Source(int keySpaceId, int indexKeySpaceId) {}
+  public record Source(int keySpaceId, int indexKeySpaceId, Bytes minSortKey) {
+    /** Creates the source of the lowest sort keys. */
+    public Source(int keySpaceId, int indexKeySpaceId) {
+      this(keySpaceId, indexKeySpaceId, Bytes.EMPTY);
+    }
+  }
 
   /** The index of a value in a {@link RowCodec} row, and its direction. */
   public record SortColumn(int column, boolean descending) {}
@@ -63,6 +70,15 @@ public record TailShape(
 
   public TailShape withRowCount(int count) {
     return new TailShape(sources, parentDepth, sortColumns, reverse, count, columns);
+  }
+
+  /** Returns whether a row with {@code sortKey} belongs to the source at {@code sourceIndex}. */
+  boolean containsSortKey(int sourceIndex, Bytes sortKey) {
+    int higherIndex = reverse ? sourceIndex - 1 : sourceIndex + 1;
+    return sortKey.compareTo(sources.get(sourceIndex).minSortKey()) >= 0
+        && (higherIndex < 0
+            || higherIndex == sources.size()
+            || sortKey.compareTo(sources.get(higherIndex).minSortKey()) < 0);
   }
 
   /** Returns the key spaces of the rows and of their indexes. */

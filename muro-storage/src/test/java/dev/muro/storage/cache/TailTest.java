@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -47,7 +49,8 @@ final class TailTest {
   private static final long SLICE_BOUND = 10;
   private static final int PARENT_COUNT = 30;
   private static final TailShape.Source LOW = new TailShape.Source(LOW_SLICE, TailShape.NO_INDEX);
-  private static final TailShape.Source HIGH = new TailShape.Source(HIGH_SLICE, HIGH_INDEX);
+  private static final TailShape.Source HIGH =
+      new TailShape.Source(HIGH_SLICE, HIGH_INDEX, KeyCodec.encode(SLICE_BOUND));
   private static final List<TailShape.SortColumn> BY_RANK =
       List.of(new TailShape.SortColumn(1, false));
 
@@ -62,9 +65,14 @@ final class TailTest {
     Bytes encodeKey() {
       return createKey(rank < SLICE_BOUND ? LOW_SLICE : HIGH_SLICE, parent, id);
     }
+
+    Bytes encodeValue() {
+      return RowCodec.encode(new Object[] {id, rank, text});
+    }
   }
 
   private final Map<List<Long>, Row> rowsByKey = new HashMap<>();
+  private final Set<Row> copiedRows = new HashSet<>();
   private final Map<Long, Long> changeTimestampsByParent = new HashMap<>();
   private final Map<Bytes, Bytes> unsentVersions = new LinkedHashMap<>();
   private RocksStore store;
@@ -110,6 +118,7 @@ final class TailTest {
         local.resizeResults(1 << random.nextInt(3));
       }
       writeRandomRow(random);
+      copyRow(rowsByKey.get(List.of(random.nextLong(PARENT_COUNT), random.nextLong(20))));
       sendVersions(remote);
       long parent = random.nextLong(PARENT_COUNT);
       Bytes key = new Row(parent, random.nextLong(40), random.nextLong(20), "").encodeKey();
@@ -375,6 +384,10 @@ final class TailTest {
   private void replaceRow(Row previous, Row row) {
     timestamp++;
     WriteBatch batch = store.createBatch();
+    if (previous != null && copiedRows.remove(previous)) {
+      Mvcc.delete(batch, encodeCopyKey(previous), timestamp);
+      Mvcc.delete(batch, encodeIndexKey(previous), timestamp);
+    }
     if (previous != null) {
       changeTimestampsByParent.put(previous.parent(), timestamp);
       Mvcc.delete(batch, previous.encodeKey(), timestamp);
@@ -391,14 +404,30 @@ final class TailTest {
     unsentVersions.putAll(batch.getPointWrites());
   }
 
+  /** Copies a row into the other slice, as a rewrite of the bounds does. */
+  private void copyRow(Row row) {
+    if (row == null || !copiedRows.add(row)) {
+      return;
+    }
+    timestamp++;
+    WriteBatch batch = store.createBatch();
+    Mvcc.put(batch, encodeCopyKey(row), timestamp, row.encodeValue());
+    Mvcc.put(batch, encodeIndexKey(row), timestamp, KeyCodec.encode(row.parent(), row.id()));
+    store.write(batch);
+    unsentVersions.putAll(batch.getPointWrites());
+  }
+
+  private static Bytes encodeCopyKey(Row row) {
+    return createKey(row.rank() < SLICE_BOUND ? HIGH_SLICE : LOW_SLICE, row.parent(), row.id());
+  }
+
   private void sendVersions(RowCache remote) {
     remote.recordWrites(unsentVersions);
     unsentVersions.clear();
   }
 
   private void putRow(WriteBatch batch, Row row) {
-    Object[] values = {row.id(), row.rank(), row.text()};
-    Mvcc.put(batch, row.encodeKey(), timestamp, RowCodec.encode(values));
+    Mvcc.put(batch, row.encodeKey(), timestamp, row.encodeValue());
   }
 
   private void putIndexEntry(WriteBatch batch, Row row) {

@@ -1,7 +1,6 @@
 package dev.muro.table.read;
 
 import dev.muro.catalog.IndexDescriptor;
-import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -78,11 +77,10 @@ final class SeekTail {
           new TailShape.Source(
               scan.table().id(), usesIndex ? index.keySpaceId() : TailShape.NO_INDEX));
     }
-    Shadow shadow = scan.table().shadow();
-    if (index.columns().get(keyLength) != layout.sliceColumn()
-        || (shadow != null && layout.mixesSlicesWith(shadow.table().layout()))) {
+    if (index.columns().get(keyLength) != layout.sliceColumn()) {
       return List.of();
     }
+    boolean isDescending = index.descending().get(keyLength);
     List<TailShape.Source> sources = new ArrayList<>();
     for (int slice = 0; slice < layout.slices().size(); slice++) {
       boolean hasIndex =
@@ -92,9 +90,10 @@ final class SeekTail {
       sources.add(
           new TailShape.Source(
               layout.getKeySpaceId(slice, 0),
-              hasIndex ? layout.getIndexKeySpaceId(slice, index) : TailShape.NO_INDEX));
+              hasIndex ? layout.getIndexKeySpaceId(slice, index) : TailShape.NO_INDEX,
+              SlicedIndexReader.encodeSliceValues(layout, slice, isDescending).start()));
     }
-    return scan.reverse() == index.descending().get(keyLength) ? sources : sources.reversed();
+    return scan.reverse() == isDescending ? sources : sources.reversed();
   }
 
   /** Returns whether the keys of the rows and of their index entries start with the same values. */

@@ -118,17 +118,20 @@ final class SlicedIndexReader implements PartReader {
     if (prefix == null) {
       return keys;
     }
-    TableLayout layout = scan.table().layout();
-    Span values = layout.getSliceValues(slice);
-    if (isSliceColumnDescending()) {
-      values =
-          new Span(
-              slice == layout.slices().size() - 1
-                  ? Bytes.EMPTY
-                  : complement(values.end()).prefixEnd(),
-              slice == 0 ? StorageKeys.ALL_SUFFIXES.end() : complement(values.start()).prefixEnd());
-    }
+    Span values = encodeSliceValues(scan.table().layout(), slice, isSliceColumnDescending());
     return keys.intersect(new Span(prefix.concat(values.start()), prefix.concat(values.end())));
+  }
+
+  /** Returns the keys that start with a value of {@code slice}, in either direction. */
+  static Span encodeSliceValues(TableLayout layout, int slice, boolean isDescending) {
+    Span values = layout.getSliceValues(slice);
+    return isDescending
+        ? new Span(
+            slice == layout.slices().size() - 1
+                ? Bytes.EMPTY
+                : complement(values.end()).prefixEnd(),
+            slice == 0 ? StorageKeys.ALL_SUFFIXES.end() : complement(values.start()).prefixEnd())
+        : values;
   }
 
   private static Bytes complement(Bytes value) {

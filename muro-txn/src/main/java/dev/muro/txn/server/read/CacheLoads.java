@@ -319,9 +319,7 @@ public final class CacheLoads {
     if (candidate == null) {
       return;
     }
-    int weight =
-        (sample.isScan() ? SCAN_WEIGHT : 1)
-            + (tailShape == null || tailShape.sortColumns().isEmpty() ? 0 : tailShape.rowCount());
+    int weight = (sample.isScan() ? SCAN_WEIGHT : 1) + computeRowWeight(tailShape);
     candidate.sampleWeight += weight;
     candidate.recentWeight += weight;
     if (!target.equals(localTarget)) {
@@ -340,6 +338,14 @@ public final class CacheLoads {
                 tailShape));
       }
     }
+  }
+
+  /** Returns what the miss of a tail costs beyond one seek. Most slices are cheap segments. */
+  private static int computeRowWeight(@Nullable TailShape shape) {
+    if (shape == null || shape.sortColumns().isEmpty()) {
+      return 0;
+    }
+    return shape.sources().size() > 1 ? SCAN_WEIGHT : shape.rowCount();
   }
 
   private double computeStandbyFactor() {
