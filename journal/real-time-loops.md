@@ -60,7 +60,25 @@ The sleep of 1 µs in that spin expires before a real-time thread blocks.
 | The governor and the session loop's watchdog are never real-time. | They demote a thread that spins on a holder under the fair scheduler, within 10 to 20 ms. |
 | The priority ends after 1 s of saturation, by elapsed time. | Saturated loops also starve the governor. |
 
-If all loops spin at once, the holder waits for the kernel's reserve for ordinary threads, up to 1 s. That has not been observed.
+### Both loops spin
+
+I had guessed that this would not happen. A profile of payday on `deep` showed the hot leader's node loop and its session loop in `SharedRuntime::handle_wrong_method` for 886 and 906 ms.
+A compiler thread had invalidated a method that both call, and was preempted before it unlinked it. With both cores taken, the governor could not demote them until the kernel's reserve for
+ordinary threads, after about 0.95 s. That run had two stalls of this length, both within 20 s of reaching the peak, when most methods are replaced.
+
+`InversionBreaker` is a thread of the same priority that demotes the others for 20 ms whenever it wakes up 10 ms late. Round robin gives it a core within 100 ms.
+
+| Two real-time threads spin on a flag of a background thread, on two cores of a shared machine | Stall, ms |
+|---|---|
+| Before, 12 times | 921 to 951 |
+| The breaker, with the governor restoring the priority at once, 12 times | 43 to 171, and twice 945, probably while it linked a lambda |
+| The breaker, with 20 ms of demotion and no lambda, 24 times | 19 to 115, mean 62 |
+
+| Not built | Why |
+|---|---|
+| A breaker of a higher priority | It could spin on a loop that it has preempted, as above. |
+| `SCHED_DEADLINE`, whose budget would bound that spin | Linux refuses it to a pinned thread. |
+| A CPU timer whose signal handler is `sched_yield` | It should give about 20 ms, for a signal handler in the JVM. |
 
 ## Earlier trials
 
