@@ -67,6 +67,9 @@ Blank cells are under 0.02 cores, or 0.3 waiting threads. The figures by site we
 - It is not known why those threads still work minutes after a load, or why `hq-1` writes 82 to 92 MB/s, four times as much as in that run of c18afc5e.
 - At an eighth of the size, 18 million postings at the same rates, the audits do not stall. One run each of c18afc5e and 6e51b664, side by side on one machine, gave 69 and 72 answers in 40 s, with medians of 0.4 to 0.7 s.
   `segment_totals` had the same plan in both. `hq-1` wrote 84 and 81 MB/s, in the new build mostly from its log thread, so that rate is no regression. Reproduce the stall on `deep` itself, and look at the plan and the query threads' stacks there.
+- Those 80 MB/s are not written. `/proc/PID/io` charges a whole folio for each sync, and a log segment that a load has filled has folios of 256 KiB. In a test outside Muro, 1,500 syncs of 2.5 KB were charged
+  397 MB, took as long as with small folios (195 against 181 to 206 µs), and the shared device counted 81 MB in its quietest run. That test did show a real cost: a sync into an evicted page of a reused
+  segment first reads it (255 µs). The log now fills the last page (187 µs).
 - The key filter's thread took 0.4 to 0.7 cores on two nodes throughout each run of the first two series. It no longer appears in 782d3b42.
 
 ## Simulation sweeps of the same builds

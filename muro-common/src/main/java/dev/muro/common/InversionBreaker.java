@@ -33,7 +33,9 @@ final class InversionBreaker {
     realTimeClasses = Map.copyOf(classesByThreadId);
   }
 
-  /** Returns the time, by {@link System#nanoTime}, until which no thread may regain the priority. */
+  /**
+   * Returns the time, by {@link System#nanoTime}, until which no thread may regain the priority.
+   */
   long getDemotionEndNanos() {
     return demotionEndNanos;
   }

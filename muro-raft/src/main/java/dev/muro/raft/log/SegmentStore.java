@@ -45,6 +45,9 @@ final class SegmentStore {
 
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
+  private static final int PAGE_BYTES = 4 << 10;
+  private static final byte[] PADDING = new byte[PAGE_BYTES];
+
   /** Stays small, since it only references a large payload. */
   private final BytesWriter recordWriter = new BytesWriter();
 
@@ -62,6 +65,9 @@ final class SegmentStore {
   private int lengthBytes;
 
   private int syncedLengthBytes;
+
+  /** The size of the last segment's file when it was started. */
+  private long allocatedBytes;
 
   /** Whether a failed append may have left records above {@link #syncedLengthBytes}. */
   private boolean hasUnsyncedTail;
@@ -187,6 +193,7 @@ final class SegmentStore {
     try {
       segment.writeHeader();
       segment.file().sync();
+      allocatedBytes = segment.file().size();
       lastBound.recordNumber(number);
     } catch (IOException e) {
       segment.file().close();
@@ -280,9 +287,14 @@ final class SegmentStore {
     }
   }
 
+  /** Fills the last page, since Linux would read one that has left its cache to write a part. */
   private void drainWriteBuffer(Segment segment) throws IOException {
-    writeBuffer.flip();
-    segment.file().write((long) lengthBytes - writeBuffer.remaining(), writeBuffer);
+    long position = (long) lengthBytes - writeBuffer.position();
+    int paddingBytes = Math.floorMod(-lengthBytes, PAGE_BYTES);
+    if (paddingBytes <= Math.min(writeBuffer.remaining(), allocatedBytes - lengthBytes)) {
+      writeBuffer.put(PADDING, 0, paddingBytes);
+    }
+    segment.file().write(position, writeBuffer.flip());
     writeBuffer.clear();
   }
 
