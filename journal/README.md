@@ -108,6 +108,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Jobs and scrubbing](jobs-and-scrubbing.md)
 - [The cost of a narrow load](load-cost.md)
 - [Column segments](column-segments.md)
+- [Inline segments](inline-segments.md)
 - [Loads as sorted files](loading-sorted-files.md)
 - [Removing deleted data from the store](removing-deleted-data.md)
 - [Privileges are collected by the binder, and checked against the leased catalog](roles.md)

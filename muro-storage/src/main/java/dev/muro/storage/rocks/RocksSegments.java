@@ -10,6 +10,7 @@ import dev.muro.storage.segment.MergedReader;
 import dev.muro.storage.segment.MergedView;
 import dev.muro.storage.segment.SegmentManifest;
 import dev.muro.storage.segment.SegmentSealer;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,10 +24,12 @@ final class RocksSegments implements SegmentSealer.Host {
   private final RocksStore store;
   private final Path storeDirectory;
   private final SegmentManifest manifest;
+  private final FailureReporter failures;
   private boolean isPrepared;
 
   RocksSegments(RocksStore store, Path storeDirectory, FailureReporter failures) {
     this.store = store;
+    this.failures = failures;
     this.storeDirectory = storeDirectory;
     manifest = new SegmentManifest(storeDirectory.resolve("segments"), failures::reportFailure);
   }
@@ -97,12 +100,13 @@ final class RocksSegments implements SegmentSealer.Host {
   @Override
   public synchronized void prepareForSegments() {
     if (!isPrepared) {
-      store.runNative(
-          "upgrade of the format",
-          () -> {
-            Files.createDirectories(manifest.getDirectory());
-            StoreFormat.markSegments(storeDirectory);
-          });
+      // It takes no reference, since a closing store still drains its buffer.
+      try {
+        Files.createDirectories(manifest.getDirectory());
+        StoreFormat.markSegments(storeDirectory);
+      } catch (IOException e) {
+        throw failures.reportFailure("upgrade of the format failed: " + e.getMessage(), e);
+      }
       isPrepared = true;
     }
   }

@@ -71,6 +71,15 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
+  /** Returns whether RocksDB has no entry in {@code range}. */
+  boolean isEmpty(Span range) {
+    try {
+      return runIngester.isEmpty(range);
+    } catch (RocksDBException e) {
+      throw failures.reportFailure("read of range " + range + " failed", e);
+    }
+  }
+
   boolean isCompactionBehind() {
     return backlog.isExcessive();
   }

@@ -237,7 +237,7 @@ final class RunIngester {
         == DiskSpace.AVAILABLE;
   }
 
-  private boolean isEmpty(Span range) throws RocksDBException {
+  boolean isEmpty(Span range) throws RocksDBException {
     try (Slice end = new Slice(range.end().unwrap());
         ReadOptions readOptions =
             new ReadOptions()

@@ -48,15 +48,27 @@ final class KeyBounds {
   void addKey(Bytes key) {
     for (int index = 0, start = 0; start < key.length(); index++) {
       int end = findFieldEnd(key, start, index);
-      if (index == minimums.size()) {
-        minimums.add(key.slice(start, end));
-        maximums.add(minimums.getLast());
-      } else if (compareField(key, start, end, maximums.get(index)) > 0) {
-        maximums.set(index, key.slice(start, end));
-      } else if (compareField(key, start, end, minimums.get(index)) < 0) {
-        minimums.set(index, key.slice(start, end));
-      }
+      addField(index, key, start, end);
       start = end;
+    }
+  }
+
+  void addBounds(KeyBounds other) {
+    for (int index = 0; index < other.minimums.size(); index++) {
+      for (Bytes field : List.of(other.minimums.get(index), other.maximums.get(index))) {
+        addField(index, field, 0, field.length());
+      }
+    }
+  }
+
+  private void addField(int index, Bytes key, int start, int end) {
+    if (index == minimums.size()) {
+      minimums.add(key.slice(start, end));
+      maximums.add(minimums.getLast());
+    } else if (compareField(key, start, end, maximums.get(index)) > 0) {
+      maximums.set(index, key.slice(start, end));
+    } else if (compareField(key, start, end, minimums.get(index)) < 0) {
+      minimums.set(index, key.slice(start, end));
     }
   }
 

@@ -5,12 +5,16 @@ import dev.muro.common.Span;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment of a store, and which of its blocks are <em>overlaid</em>: RocksDB may have an entry in
  * their key range. A read of the other blocks skips RocksDB. Thread-safe.
  */
 final class LiveSegment {
+  /** The objects of an inline segment, its index and its extent. */
+  private static final int INLINE_OVERHEAD_BYTES = 768;
+
   private final long id;
   private final SegmentFile file;
 
@@ -22,7 +26,11 @@ final class LiveSegment {
   /** The number of {@link SegmentSet}s in use that have this segment. */
   private final AtomicInteger referenceCount = new AtomicInteger();
 
-  LiveSegment(long id, SegmentFile file) {
+  /** Those of an inline segment whose blocks a seal may copy. A restart loses them. */
+  private final int @Nullable [] keyHashes;
+
+  LiveSegment(long id, SegmentFile file, int @Nullable [] keyHashes) {
+    this.keyHashes = keyHashes;
     this.id = id;
     this.file = file;
     overlaidBlocks = new AtomicLongArray(Math.ceilDiv(file.getIndex().getBlockCount(), Long.SIZE));
@@ -34,6 +42,17 @@ final class LiveSegment {
 
   SegmentFile getFile() {
     return file;
+  }
+
+  int @Nullable [] getKeyHashes() {
+    return keyHashes;
+  }
+
+  /** Returns 0 for a file. */
+  long getInlineHeapBytes() {
+    return file.isInline()
+        ? INLINE_OVERHEAD_BYTES + file.getSizeBytes() + (long) Integer.BYTES * file.getRowCount()
+        : 0;
   }
 
   /** Records that RocksDB has or will have an entry of {@code key}. */

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,17 +50,27 @@ public record MergedReader(
 
   @Override
   public List<@Nullable Bytes> getAll(List<Bytes> keys) {
-    while (true) {
-      SegmentSet set = manifest.acquireSet();
-      try {
-        List<@Nullable Bytes> values = readValues(set, database, filteredDatabase, keys, mayBlock);
-        if (manifest.isCurrent(set)) {
-          return values;
-        }
-      } finally {
-        set.release();
+    SegmentSet set = manifest.acquireSet();
+    List<@Nullable Bytes> values;
+    try {
+      values = readValues(set, database, filteredDatabase, keys, mayBlock);
+    } finally {
+      set.release();
+    }
+    if (manifest.isCurrent(set)) {
+      return values;
+    }
+    // A load changes the set with each commit, so a repetition of all keys might never end.
+    SegmentSet current = manifest.getSet();
+    List<@Nullable Bytes> checkedValues = new ArrayList<>(values);
+    for (int index = 0; index < keys.size(); index++) {
+      Bytes key = keys.get(index);
+      if (!Objects.equals(set.findExtent(key), current.findExtent(key))
+          || OverlayWriter.DELETION_MARKER.equals(values.get(index))) {
+        checkedValues.set(index, get(key));
       }
     }
+    return checkedValues;
   }
 
   @Override

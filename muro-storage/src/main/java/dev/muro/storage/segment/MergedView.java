@@ -77,7 +77,7 @@ public final class MergedView implements StoreView {
 
   @Override
   public @Nullable SealedRange findSealedRange(Span range) {
-    List<Extent> extents = set.listExtents(range);
+    List<Extent> extents = set.listFileExtents(range);
     return extents.isEmpty()
         ? null
         : extents

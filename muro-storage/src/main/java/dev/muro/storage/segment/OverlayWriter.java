@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +43,13 @@ public final class OverlayWriter {
   static final class Seal {
     private final Span range;
     private final StoreView view;
+    private final List<Extent> extents;
     private final NavigableMap<Bytes, Bytes> laterWrites = new TreeMap<>();
     private long laterWriteBytes;
     private volatile boolean isAbandoned;
 
-    private Seal(Span range, StoreView view) {
+    private Seal(Span range, StoreView view, List<Extent> extents) {
+      this.extents = extents;
       this.range = range;
       this.view = view;
     }
@@ -54,6 +57,11 @@ public final class OverlayWriter {
     /** Returns the store as it was when the seal began. */
     StoreView getView() {
       return view;
+    }
+
+    /** Returns the extents that overlap the range in the view. */
+    List<Extent> getExtents() {
+      return extents;
     }
 
     boolean isAbandoned() {
@@ -81,6 +89,8 @@ public final class OverlayWriter {
   /** The following fields are guarded by {@link #lock}. */
   private final List<Span> importedRanges = new ArrayList<>();
 
+  private final RunInliner inliner;
+
   /** The writes to each key space, by its key prefix; null until they are first taken. */
   private @Nullable Map<Bytes, WriteActivity> activities;
 
@@ -89,8 +99,21 @@ public final class OverlayWriter {
   /** After a failed write, RocksDB may list other extents than the manifest has. */
   private @Nullable RuntimeException failure;
 
-  /** {@code database} applies a batch to RocksDB atomically. */
-  public OverlayWriter(SegmentManifest manifest, Consumer<NetWrites> database) {
+  /**
+   * Creates a writer that inlines no run until {@link #setLoadedRanges}.
+   *
+   * @param database applies a batch to RocksDB atomically
+   * @param isEmptyInDatabase returns whether RocksDB has no entry in a range
+   * @param formatUpgrade see {@link SegmentSealer.Host#prepareForSegments}
+   * @param maxInlineBytes bounds the heap that inline segments take
+   */
+  public OverlayWriter(
+      SegmentManifest manifest,
+      Consumer<NetWrites> database,
+      Predicate<Span> isEmptyInDatabase,
+      Runnable formatUpgrade,
+      long maxInlineBytes) {
+    inliner = new RunInliner(manifest, isEmptyInDatabase, formatUpgrade, maxInlineBytes);
     this.manifest = manifest;
     this.database = writes -> writeUnlessFailed(writes, database);
   }
@@ -113,19 +136,41 @@ public final class OverlayWriter {
     try {
       List<Span> deletedRanges = SpanSets.normalize(writes.getDeletedRanges());
       deletedRanges.forEach(this::abandonSeal);
+      SegmentSet set = manifest.getSet();
       if (deletedRanges.stream().anyMatch(manifest::overlapsExtent)) {
-        List<Extent> remaining = manifest.getSet().subtractRanges(deletedRanges);
-        SegmentSet next = new SegmentSet(remaining, false);
-        inspectWrites(writes, next);
-        manifest.replaceExtents(remaining, replaceDeletions(writes, next), database);
-        next.release();
-      } else {
-        SegmentSet set = manifest.getSet();
-        database.accept(inspectWrites(writes, set) ? replaceDeletions(writes, set) : writes);
+        writeWithChange(set.planChange(deletedRanges, List.of()), writes);
+        return;
       }
+      RunInliner.Result inlined = inliner.inlineRuns(writes, this::isSealedOrImported);
+      if (inlined == null) {
+        database.accept(prepareWrites(writes, set));
+        return;
+      }
+      List<Extent> added = inlined.runs().stream().map(RunInliner.Run::extent).toList();
+      for (RunInliner.Run run : inlined.runs()) {
+        markNotEmpty(run.extent().range().start());
+        recordActivity(run.extent().range(), run.sizeBytes(), run.endIndex() - run.startIndex());
+      }
+      writeWithChange(
+          set.planChange(inlined.vacantRanges(), added),
+          RunInliner.removeRuns(writes, inlined.runs()));
     } finally {
       lock.unlock();
     }
+  }
+
+  private boolean isSealedOrImported(Span range) {
+    return (activeSeal != null && activeSeal.range.overlaps(range))
+        || importedRanges.stream().anyMatch(range::overlaps);
+  }
+
+  private void writeWithChange(SegmentSet.Change change, NetWrites writes) {
+    manifest.applyChange(change, next -> prepareWrites(writes, next), database);
+  }
+
+  /** Returns the form in which {@code writes} override {@code set}. */
+  private NetWrites prepareWrites(NetWrites writes, SegmentSet set) {
+    return inspectWrites(writes, set) ? replaceDeletions(writes, set) : writes;
   }
 
   /** Marks the overlaid blocks of {@code set}, and returns whether a deletion needs a marker. */
@@ -167,9 +212,7 @@ public final class OverlayWriter {
         finishKeySpace();
         prefix = Arrays.copyOfRange(data, keyOffset, prefixEnd);
         firstKey = Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset));
-        if (manifest.getEmptyKeySpaces().containsKey(firstKey)) {
-          manifest.setEmptyKeySpaces(manifest.getEmptyKeySpaces().withKeySpace(firstKey, false));
-        }
+        markNotEmpty(firstKey);
         Span keySpace = Span.ofPrefix(Bytes.wrap(prefix));
         isWatched =
             !set.listExtents(keySpace).isEmpty()
@@ -198,12 +241,25 @@ public final class OverlayWriter {
     void finishKeySpace() {
       if (activities != null && keySpaceBytes > 0) {
         Bytes lastKey = Bytes.wrap(Arrays.copyOfRange(lastData, lastKeyOffset, lastKeyEnd));
-        activities
-            .computeIfAbsent(Bytes.wrap(prefix), _ -> new WriteActivity())
-            .addBatch(new Span(firstKey, lastKey.successor()), keySpaceBytes, keySpaceWriteCount);
+        recordActivity(new Span(firstKey, lastKey.successor()), keySpaceBytes, keySpaceWriteCount);
       }
       keySpaceWriteCount = 0;
       keySpaceBytes = 0;
+    }
+  }
+
+  private void markNotEmpty(Bytes key) {
+    if (manifest.getEmptyKeySpaces().containsKey(key)) {
+      manifest.setEmptyKeySpaces(manifest.getEmptyKeySpaces().withKeySpace(key, false));
+    }
+  }
+
+  private void recordActivity(Span range, long sizeBytes, long writeCount) {
+    if (activities != null) {
+      Bytes prefix = range.start().slice(0, Math.min(PREFIX_LENGTH, range.start().length()));
+      activities
+          .computeIfAbsent(prefix, _ -> new WriteActivity())
+          .addBatch(range, sizeBytes, writeCount);
     }
   }
 
@@ -233,10 +289,29 @@ public final class OverlayWriter {
     }
   }
 
+  /**
+   * Lets the runs of later batches in {@code ranges} become inline segments.
+   *
+   * @param ranges disjoint and ascending ranges of newest versions, each in one key space
+   */
+  void setLoadedRanges(List<Span> ranges) {
+    lock.lock();
+    try {
+      inliner.setLoadedRanges(ranges);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  long getMaxInlineBytes() {
+    return inliner.getMaxHeapBytes();
+  }
+
   /** Returns the writes to each key space since the last call, by its key prefix. */
   Map<Bytes, WriteActivity> takeActivities() {
     lock.lock();
     try {
+      manifest.pruneRetiredSets();
       Map<Bytes, WriteActivity> taken = activities == null ? Map.of() : activities;
       activities = new HashMap<>();
       return taken;
@@ -308,8 +383,10 @@ public final class OverlayWriter {
     FileSync.syncPath(manifest.getDirectory());
     lock.lock();
     try {
-      added.addAll(manifest.getSet().subtractRanges(List.copyOf(extents.values())));
-      manifest.replaceExtents(added, new SortedWrites(List.of()), database);
+      manifest.applyChange(
+          manifest.getSet().planChange(List.copyOf(extents.values()), added),
+          _ -> new SortedWrites(List.of()),
+          database);
     } finally {
       lock.unlock();
     }
@@ -329,7 +406,7 @@ public final class OverlayWriter {
           || importedRanges.stream().anyMatch(range::overlaps)) {
         return null;
       }
-      activeSeal = new Seal(range, viewOpener.get());
+      activeSeal = new Seal(range, viewOpener.get(), manifest.getSet().listExtents(range));
       return activeSeal;
     } finally {
       lock.unlock();
@@ -360,11 +437,9 @@ public final class OverlayWriter {
                   batch.addWrite(key, value);
                 }
               });
-      List<Extent> extents = manifest.getSet().subtractRanges(List.of(range));
-      if (segment != null) {
-        extents.add(new Extent(range, segment));
-      }
-      manifest.replaceExtents(extents, batch, database);
+      List<Extent> added = segment == null ? List.of() : List.of(new Extent(range, segment));
+      manifest.applyChange(
+          manifest.getSet().planChange(List.of(range), added), _ -> batch, database);
       return true;
     } finally {
       lock.unlock();

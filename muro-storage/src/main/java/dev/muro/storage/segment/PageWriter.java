@@ -2,12 +2,14 @@ package dev.muro.storage.segment;
 
 import dev.muro.common.BytesWriter;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a file as a sequence of pages. A page is any content and its checksum, which also covers
@@ -21,7 +23,9 @@ final class PageWriter implements AutoCloseable {
   /** Steady writeback keeps a large file from delaying the Raft log's fsyncs. */
   private static final int SYNC_INTERVAL_BYTES = 2 << 20;
 
-  private final FileOutputStream file;
+  /** Null for the pages of an inline segment. */
+  private final @Nullable FileOutputStream file;
+
   private final OutputStream output;
   private int sizeBytes;
   private int syncedBytes;
@@ -30,6 +34,12 @@ final class PageWriter implements AutoCloseable {
   PageWriter(Path path) throws IOException {
     file = new FileOutputStream(Files.createFile(path).toFile());
     output = new BufferedOutputStream(file, BUFFER_BYTES);
+  }
+
+  /** Writes to {@code output}, from its start. */
+  PageWriter(ByteArrayOutputStream output) {
+    file = null;
+    this.output = output;
   }
 
   static long createAddress(int offset, int contentLength) {
@@ -70,14 +80,24 @@ final class PageWriter implements AutoCloseable {
     return address;
   }
 
+  /** Starts at offset 0 again, after the caller has emptied the stream. */
+  void resetOffset() {
+    sizeBytes = 0;
+    syncedBytes = 0;
+  }
+
   void syncFile() throws IOException {
     output.flush();
-    file.getFD().sync();
+    if (file != null) {
+      file.getFD().sync();
+    }
     syncedBytes = sizeBytes;
   }
 
   @Override
   public void close() throws IOException {
-    file.close();
+    if (file != null) {
+      file.close();
+    }
   }
 }

@@ -13,6 +13,7 @@ import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -100,6 +101,9 @@ public final class SealScheduler implements AutoCloseable {
   private long nextRewriteNanos;
   private final List<Span> uncompactedRanges = new ArrayList<>();
 
+  /** The store keys of the closed spans, as of the start of the pass. */
+  private List<Span> closedRanges = List.of();
+
   /** True from the start of a load until its rows are sealed. */
   private boolean followsLoad;
 
@@ -147,13 +151,18 @@ public final class SealScheduler implements AutoCloseable {
   /** Seals what is due. Blocking, and for one thread. */
   public void runPass() {
     updateWrites();
+    boolean isLoading = sealer.getHost().isLoading();
+    closedRanges = closedSpans.get().stream().map(VersionCodec::getNewestRange).toList();
+    // The store notices a load only after several seconds.
+    sealer.setLoadedRanges(
+        isLoading ? closedRanges : closedRanges.stream().filter(r -> !isQuiet(r)).toList());
+    followsLoad |= isLoading || manifest.getSet().getInlineHeapBytes() > 0;
+    sealInlineChains();
     if (!hasCompletePeriod) {
       return;
     }
-    boolean isLoading = sealer.getHost().isLoading();
-    followsLoad |= isLoading;
-    for (Span span : closedSpans.get()) {
-      for (Span gap : manifest.getSet().listGaps(VersionCodec.getNewestRange(span))) {
+    for (Span range : isLoading ? closedRanges : listRangesToSeal()) {
+      for (Span gap : manifest.getSet().listGaps(range)) {
         sealGap(gap);
       }
     }
@@ -161,6 +170,48 @@ public final class SealScheduler implements AutoCloseable {
     if (!isLoading) {
       followsLoad = false;
       compactSealedRanges();
+    }
+  }
+
+  /** Adds the inline segments of spans that are no longer closed, which must leave the heap too. */
+  private List<Span> listRangesToSeal() {
+    List<Span> keySpaces =
+        manifest.getSet().getExtents().stream()
+            .filter(Extent::isInline)
+            .map(extent -> StoreKeys.getKeySpaceRange(extent.range().start()))
+            .distinct()
+            .toList();
+    List<Span> ranges = new ArrayList<>(closedRanges);
+    for (Span keySpace : keySpaces) {
+      SpanSets.subtract(List.of(keySpace), SpanSets.normalize(closedRanges)).stream()
+          .filter(range -> manifest.getSet().listExtents(range).stream().anyMatch(Extent::isInline))
+          .forEach(ranges::add);
+    }
+    return ranges;
+  }
+
+  /**
+   * Seals the chains that fill a file, and the largest others while the inline segments take over
+   * three quarters of their memory. Waiting that long makes the files as large as possible.
+   */
+  private void sealInlineChains() {
+    SegmentSet set = manifest.getSet();
+    if (set.getInlineHeapBytes() == 0) {
+      return;
+    }
+    List<InlineChain> chains = new ArrayList<>();
+    for (Span range : closedRanges) {
+      for (Span gap : set.listGaps(range)) {
+        chains.addAll(InlineChain.findChains(gap, set.listExtents(gap)));
+      }
+    }
+    chains.sort(Comparator.comparingLong(InlineChain::heapBytes).reversed());
+    long targetBytes = sealer.getWriter().getMaxInlineBytes() / 4 * 3;
+    for (InlineChain chain : chains) {
+      if (chain.rowCount() >= limits.maxRowCount()
+          || manifest.getSet().getInlineHeapBytes() > targetBytes) {
+        var _ = trySealPrefix(chain.range());
+      }
     }
   }
 
@@ -175,7 +226,7 @@ public final class SealScheduler implements AutoCloseable {
     WriteActivity writes = getRecentWrites(gap);
     if (writes.getSizeBytes() < BUSY_BYTES) {
       long sizeBytes = sealer.getHost().estimateDatabaseBytes(gap);
-      if (sizeBytes >= MIN_SEALED_BYTES) {
+      if (sizeBytes >= MIN_SEALED_BYTES || manifest.overlapsExtent(gap)) {
         sealRange(gap, this::isQuiet);
       } else if (sizeBytes < MAX_EMPTY_BYTES
           && writes.getSizeBytes() == 0

@@ -1,5 +1,7 @@
 package dev.muro.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.CorruptDataException;
@@ -14,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.function.BooleanSupplier;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,11 @@ public final class SegmentFile implements AutoCloseable {
     StoreException reportFailure(String message, Exception failure);
   }
 
-  private final Path path;
-  private final PositionalFile file;
+  /** Null for an inline segment, like {@link #file}. */
+  private final @Nullable Path path;
+
+  private final @Nullable PositionalFile file;
+  private final byte @Nullable [] inlineContent;
   private final FailureTranslator failures;
   private final long sizeBytes;
   private final SegmentIndex index;
@@ -51,6 +55,7 @@ public final class SegmentFile implements AutoCloseable {
     this.path = path;
     this.failures = failures;
     file = new PositionalFile(path);
+    inlineContent = null;
     try {
       sizeBytes = Files.size(path);
       index = readIndex();
@@ -64,23 +69,49 @@ public final class SegmentFile implements AutoCloseable {
     }
   }
 
+  /** Opens an {@link RunInliner inline segment}, which keeps {@code content}. */
+  SegmentFile(byte[] content, FailureTranslator failures) {
+    this.failures = failures;
+    path = null;
+    file = null;
+    inlineContent = content;
+    sizeBytes = content.length;
+    try {
+      index = readIndex();
+    } catch (IOException e) {
+      throw reportFailure(e);
+    }
+  }
+
   private SegmentIndex readIndex() throws IOException {
     long trailerOffset = sizeBytes - TRAILER_CONTENT_BYTES - PageWriter.CHECKSUM_BYTES;
     if (trailerOffset < 0 || sizeBytes > Integer.MAX_VALUE) {
-      throw new CorruptDataException("file " + path + " has the invalid size " + sizeBytes);
+      throw new CorruptDataException(describeSource() + " has the invalid size " + sizeBytes);
     }
     ByteBuffer trailer =
         ByteBuffer.wrap(
             readPage(PageWriter.createAddress((int) trailerOffset, TRAILER_CONTENT_BYTES), true));
     long indexAddress = trailer.getLong();
     if (trailer.getLong() != MAGIC_NUMBER) {
-      throw new IOException("file " + path + " has an unknown format");
+      throw new IOException(describeSource() + " has an unknown format");
     }
     return new SegmentIndex(new BytesReader(Bytes.wrap(readPage(indexAddress, true))));
   }
 
   public Path getPath() {
-    return path;
+    return requireNonNull(path, "an inline segment has no path");
+  }
+
+  boolean isInline() {
+    return inlineContent != null;
+  }
+
+  byte[] getInlineContent() {
+    return requireNonNull(inlineContent);
+  }
+
+  String describeSource() {
+    return path == null ? "an inline segment" : "file " + path;
   }
 
   public long getSizeBytes() {
@@ -137,18 +168,21 @@ public final class SegmentFile implements AutoCloseable {
    * {@code mayContinue} does. Blocking.
    */
   boolean tryVerifyContent(BooleanSupplier mayContinue) {
-    CRC32C checksum = new CRC32C();
+    int checksum = 0;
     try (StoreIterator entries = openIterator(getKeyRange(), Direction.FORWARD, true)) {
       for (int count = 0; entries.next(); count++) {
         if (count % SegmentWriter.ENTRIES_PER_STEP == 0 && !mayContinue.getAsBoolean()) {
           return false;
         }
-        SegmentWriter.updateContentChecksum(checksum, entries.getKey(), entries.getValue());
+        checksum +=
+            SegmentWriter.computeEntryChecksum(
+                FilterPages.computeHash(entries.getKey()), entries.getValue());
       }
     }
-    if ((int) checksum.getValue() != index.getContentChecksum()) {
+    if (checksum != index.getContentChecksum()) {
       throw reportFailure(
-          new CorruptDataException("the entries of file " + path + " have a wrong checksum"));
+          new CorruptDataException(
+              "the entries of " + describeSource() + " have a wrong checksum"));
     }
     verifyFilter();
     return true;
@@ -190,7 +224,7 @@ public final class SegmentFile implements AutoCloseable {
         readPage(address, mayBlock), PageWriter.getContentLength(address));
   }
 
-  private byte[] readPage(long address, boolean mayBlock) {
+  byte[] readPage(long address, boolean mayBlock) {
     byte[] page = new byte[PageWriter.getContentLength(address) + PageWriter.CHECKSUM_BYTES];
     readPage(address, page, mayBlock);
     return page;
@@ -200,13 +234,17 @@ public final class SegmentFile implements AutoCloseable {
   void readPage(long address, byte[] output, boolean mayBlock) {
     int offset = PageWriter.getOffset(address);
     int contentLength = PageWriter.getContentLength(address);
+    int length = contentLength + PageWriter.CHECKSUM_BYTES;
     try {
-      if (!file.tryRead(offset, output, contentLength + PageWriter.CHECKSUM_BYTES, mayBlock)) {
+      if (file == null) {
+        System.arraycopy(getInlineContent(), offset, output, 0, length);
+      } else if (!file.tryRead(offset, output, length, mayBlock)) {
         throw new ColdReadException("a page of a segment is not in memory", null);
       }
       if (ByteBuffer.wrap(output).getInt(contentLength)
           != PageWriter.computeChecksum(output, address)) {
-        throw new CorruptDataException("wrong checksum at offset " + offset + " of file " + path);
+        throw new CorruptDataException(
+            "wrong checksum at offset " + offset + " of " + describeSource());
       }
     } catch (IOException e) {
       throw reportFailure(e);
@@ -220,6 +258,8 @@ public final class SegmentFile implements AutoCloseable {
   /** Releases the descriptor. No read may run meanwhile. */
   @Override
   public void close() {
-    file.close();
+    if (file != null) {
+      file.close();
+    }
   }
 }

@@ -33,14 +33,11 @@ final class SegmentIndex {
     }
 
     BytesWriter encodeIndex(
-        Bytes lastKey, int rowCount, int contentChecksum, FilterPages filter, KeyBounds bounds) {
+        Bytes endKey, int rowCount, int contentChecksum, FilterPages filter, KeyBounds bounds) {
       BytesWriter output = new BytesWriter().writeVarInt(blockCount).writeVarInt(rowCount);
       output.writeInt(contentChecksum).writeVarInt(filter.offset()).writeVarInt(filter.pageCount());
       bounds.writeTo(output);
-      return output
-          .writeRaw(addresses.toBytes())
-          .writeRaw(keys.toBytes())
-          .writeBytes(lastKey.successor());
+      return output.writeRaw(addresses.toBytes()).writeRaw(keys.toBytes()).writeBytes(endKey);
     }
   }
 
@@ -67,7 +64,7 @@ final class SegmentIndex {
     return rowCount;
   }
 
-  /** Returns the CRC-32C of all keys and values, which tells one segment from another. */
+  /** Returns the sum of the entries' checksums, which tells one segment from another. */
   int getContentChecksum() {
     return contentChecksum;
   }

@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,7 +45,10 @@ public final class SegmentManifest implements AutoCloseable {
   /** A segment with more overlay entries per row is worth rewriting at once. */
   static final int ROWS_PER_OVERLAY_ENTRY = 8;
 
-  /** Followed by the start of the extent. The value is its end, the file and its checksum. */
+  /**
+   * Followed by the start of the extent. The value is its end, the segment's identifier and
+   * checksum, and the content of an inline segment.
+   */
   private static final Bytes RECORD_PREFIX = Bytes.ofUtf8("\0segment/");
 
   private static final String FILE_SUFFIX = ".segment";
@@ -57,11 +60,19 @@ public final class SegmentManifest implements AutoCloseable {
   /** The segments without an extent whose files still exist. */
   private final List<LiveSegment> obsoleteSegments = new CopyOnWriteArrayList<>();
 
-  private volatile SegmentSet current = new SegmentSet(List.of(), false);
+  private volatile SegmentSet current = new SegmentSet();
   private volatile boolean isClosed;
 
   /** The {@link OverlayWriter} removes a key space before RocksDB gets an entry in it. */
   private volatile EmptyKeySpaces emptyKeySpaces = EmptyKeySpaces.NONE;
+
+  /** A replaced set with inline segments, and {@link #removedInlineBytes} just before that. */
+  private record RetiredSet(SegmentSet set, long removedInlineBytes) {}
+
+  /** Those that may be in use. Confined to the caller of {@link #applyChange}, like the next. */
+  private final List<RetiredSet> retiredSets = new ArrayList<>();
+
+  private long removedInlineBytes;
 
   /** Creates a manifest that is empty until {@link #loadExtents}. */
   public SegmentManifest(Path directory, SegmentFile.FailureTranslator failures) {
@@ -79,17 +90,27 @@ public final class SegmentManifest implements AutoCloseable {
         Bytes key = records.getKey();
         BytesReader value = new BytesReader(records.getValue());
         Span range = new Span(key.slice(RECORD_PREFIX.length(), key.length()), value.readBytes());
-        LiveSegment segment = segments.computeIfAbsent(value.readVarLong(), this::openSegment);
-        if (segment.getFile().getIndex().getContentChecksum() != value.readInt()) {
+        long segmentId = value.readVarLong();
+        int checksum = value.readInt();
+        LiveSegment segment =
+            segments.computeIfAbsent(
+                segmentId,
+                id ->
+                    value.hasRemaining()
+                        ? new LiveSegment(
+                            id, new SegmentFile(value.readBytes().unwrap(), failures), null)
+                        : openSegment(id));
+        if (segment.getFile().getIndex().getContentChecksum() != checksum) {
           throw new CorruptDataException(
-              "file " + segment.getFile().getPath() + " is not the segment that the store lists");
+              segment.getFile().describeSource() + " is not the segment that the store lists");
         }
         extents.add(new Extent(range, segment));
         markOverlaidBlocks(database, extents.getLast());
         lastId.accumulateAndGet(segment.getId(), Math::max);
       }
     }
-    publishExtents(extents, false);
+    publishSet(current.applyChange(new SegmentSet.Change(List.of(), extents)));
+    publishSet(current.copyAsSettled());
     if (FileChecks.exists(directory)) {
       Set<Path> livePaths =
           segments.keySet().stream().map(this::getPath).collect(Collectors.toSet());
@@ -148,7 +169,7 @@ public final class SegmentManifest implements AutoCloseable {
   }
 
   LiveSegment openSegment(long id) {
-    return new LiveSegment(id, new SegmentFile(getPath(id), failures));
+    return new LiveSegment(id, new SegmentFile(getPath(id), failures), null);
   }
 
   /** Returns the current set, whose files the caller may read only after acquiring it. */
@@ -187,14 +208,15 @@ public final class SegmentManifest implements AutoCloseable {
     return !current.listExtents(range).isEmpty();
   }
 
+  /** Returns the extents of the files. */
   public List<Span> listExtentRanges() {
-    return current.getExtents().stream().map(Extent::range).toList();
+    return current.getFileExtents().stream().map(Extent::range).toList();
   }
 
   /** Returns the files that have an extent, by their identifiers. */
   public NavigableMap<Long, SegmentFile> mapFiles() {
     NavigableMap<Long, SegmentFile> files = new TreeMap<>();
-    current.getExtents().forEach(e -> files.put(e.segment().getId(), e.segment().getFile()));
+    current.getFileExtents().forEach(e -> files.put(e.segment().getId(), e.segment().getFile()));
     return files;
   }
 
@@ -203,10 +225,12 @@ public final class SegmentManifest implements AutoCloseable {
     long sizeBytes = 0;
     for (Extent extent : current.listExtents(range)) {
       sizeBytes +=
-          extent
-              .segment()
-              .getFile()
-              .estimateSizeBytes(requireNonNull(extent.range().intersect(range)));
+          range.contains(extent.range())
+              ? extent.sizeBytes()
+              : extent
+                  .segment()
+                  .getFile()
+                  .estimateSizeBytes(requireNonNull(extent.range().intersect(range)));
     }
     return sizeBytes;
   }
@@ -214,7 +238,7 @@ public final class SegmentManifest implements AutoCloseable {
   /** Returns the parts of {@code range} in which RocksDB may have entries. */
   public List<Span> listUnsealedRanges(Span range) {
     List<Span> sealed =
-        current.listExtents(range).stream()
+        current.listFileExtents(range).stream()
             .filter(extent -> extent.segment().getOverlayWriteCount() == 0)
             .map(Extent::range)
             .toList();
@@ -222,33 +246,67 @@ public final class SegmentManifest implements AutoCloseable {
   }
 
   /**
-   * Replaces the extents with {@code extents}, in any order, and passes the changed records to
-   * {@code writer}, which must write them with the entries that they affect. One call at a time.
+   * Applies {@code change}, which was planned on the current set, and passes a batch with the
+   * changed records to {@code writer}. One call at a time.
    *
    * <p>Readers get the new extents first, which must thus be right with and without that write.
+   *
+   * @param batchPlanner gets the new set before readers do, and returns the writes that must be
+   *     atomic with the records
    */
-  void replaceExtents(List<Extent> extents, SortedWrites batch, Consumer<NetWrites> writer) {
-    List<Extent> sorted =
-        extents.stream().sorted(Comparator.comparing(extent -> extent.range().start())).toList();
-    Set<Extent> removed = new LinkedHashSet<>(current.getExtents());
-    List<Extent> added = sorted.stream().filter(extent -> !removed.contains(extent)).toList();
-    sorted.forEach(removed::remove);
-    removed.forEach(extent -> batch.addWrite(encodeRecordKey(extent), null));
-    added.forEach(extent -> batch.addWrite(encodeRecordKey(extent), encodeRecordValue(extent)));
-    publishExtents(sorted, true);
+  void applyChange(
+      SegmentSet.Change change,
+      Function<SegmentSet, NetWrites> batchPlanner,
+      Consumer<NetWrites> writer) {
+    SegmentSet next = current.applyChange(change);
+    SortedWrites records = new SortedWrites(List.of());
+    change.removed().forEach(extent -> records.addWrite(encodeRecordKey(extent), null));
+    change.added().forEach(e -> records.addWrite(encodeRecordKey(e), encodeRecordValue(e)));
+    NetWrites batch = records.concatWrites(batchPlanner.apply(next));
+    publishSet(next);
+    removedInlineBytes += SegmentSet.sumInlineHeapBytes(change.removed());
     VarHandle.fullFence();
     writer.accept(batch);
-    publishExtents(sorted, false);
+    publishSet(next.copyAsSettled());
     Set<LiveSegment> unused = new LinkedHashSet<>();
-    removed.forEach(extent -> unused.add(extent.segment()));
-    sorted.forEach(extent -> unused.remove(extent.segment()));
-    obsoleteSegments.addAll(unused);
+    change.removed().stream().filter(e -> !e.isInline()).forEach(e -> unused.add(e.segment()));
+    if (!unused.isEmpty()) {
+      next.getFileExtents().forEach(extent -> unused.remove(extent.segment()));
+      obsoleteSegments.addAll(unused);
+    }
   }
 
-  private void publishExtents(List<Extent> extents, boolean isTransient) {
+  private void publishSet(SegmentSet next) {
     SegmentSet previous = current;
-    current = new SegmentSet(extents, isTransient);
+    current = next;
     previous.release();
+    if (previous.getInlineHeapBytes() > 0) {
+      retiredSets.add(new RetiredSet(previous, removedInlineBytes));
+    }
+    pruneRetiredSets();
+  }
+
+  /**
+   * Forgets the replaced sets that are no longer in use. For the caller of {@link #applyChange}.
+   */
+  void pruneRetiredSets() {
+    retiredSets.removeIf(retired -> !retired.set().isInUse());
+  }
+
+  /**
+   * Returns an upper bound of the inline segments that only views and iterators still hold. For the
+   * caller of {@link #applyChange}.
+   */
+  long estimateRetainedHeapBytes() {
+    pruneRetiredSets();
+    long heapBytes = 0;
+    for (RetiredSet retired : retiredSets) {
+      heapBytes +=
+          Math.min(
+              retired.set().getInlineHeapBytes(),
+              removedInlineBytes - retired.removedInlineBytes());
+    }
+    return heapBytes;
   }
 
   private static Bytes encodeRecordKey(Extent extent) {
@@ -256,10 +314,13 @@ public final class SegmentManifest implements AutoCloseable {
   }
 
   private static Bytes encodeRecordValue(Extent extent) {
-    return new BytesWriter()
-        .writeBytes(extent.range().end())
-        .writeVarLong(extent.segment().getId())
-        .writeInt(extent.segment().getFile().getIndex().getContentChecksum())
+    SegmentFile file = extent.segment().getFile();
+    BytesWriter value =
+        new BytesWriter()
+            .writeBytes(extent.range().end())
+            .writeVarLong(extent.segment().getId())
+            .writeInt(file.getIndex().getContentChecksum());
+    return (file.isInline() ? value.writeBytes(Bytes.wrap(file.getInlineContent())) : value)
         .toBytes();
   }
 

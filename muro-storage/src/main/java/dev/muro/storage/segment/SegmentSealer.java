@@ -11,6 +11,7 @@ import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.VersionCodec;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,16 @@ public final class SegmentSealer {
   }
 
   /**
+   * Lets the runs of a load in {@code ranges} become inline segments, and those elsewhere no
+   * longer.
+   *
+   * @param ranges disjoint ranges of newest versions, each in one key space
+   */
+  public void setLoadedRanges(List<Span> ranges) {
+    writer.setLoadedRanges(ranges.stream().sorted(Comparator.comparing(Span::start)).toList());
+  }
+
+  /**
    * Seals the first entries of {@code range}, a range of newest versions. Returns null if there is
    * nothing to seal, or a deletion, an import, many writes or {@code worker} have prevented it.
    */
@@ -157,14 +168,21 @@ public final class SegmentSealer {
           sealedRange = manifest.overlapsExtent(range) ? range : null;
           return;
         }
-        Bytes end =
-            SegmentWriter.writeEntries(path, entries, range.end(), limits, this::mayContinue);
-        if (end == null) {
-          return;
+        Bytes end;
+        boolean hasEncodedEntries;
+        try (SegmentWriter output = new SegmentWriter(path)) {
+          end = writeRange(output);
+          if (end == null) {
+            return;
+          }
+          output.finishFile();
+          hasEncodedEntries = output.getEntryBytes() > 0;
         }
         // Damage that is found now costs only the new file, so it is not reported as the store's.
         try (SegmentFile written = new SegmentFile(path, StoreException::new)) {
-          if (!written.tryVerifyContent(this::mayContinue)) {
+          if (!hasEncodedEntries) {
+            written.verifyPages();
+          } else if (!written.tryVerifyContent(this::mayContinue)) {
             return;
           }
         }
@@ -173,6 +191,35 @@ public final class SegmentSealer {
         sealedRange = new Span(range.start(), end);
       } catch (IOException e) {
         throw new StoreException("cannot write segment " + path, e);
+      }
+    }
+
+    /** Returns the first key that the limits omit, or the range's end, or null if cancelled. */
+    private @Nullable Bytes writeRange(SegmentWriter output) throws IOException {
+      Bytes position = range.start();
+      for (Extent extent : seal.getExtents()) {
+        if (extent.segment().getKeyHashes() != null
+            && range.contains(extent.range())
+            && extent.isExact()) {
+          Bytes end = encodeEntries(output, new Span(position, extent.range().start()));
+          if (!extent.range().start().equals(end) || limits.isReachedBy(output)) {
+            return end;
+          }
+          if (!mayContinue()) {
+            return null;
+          }
+          output.copyBlocks(extent.segment());
+          position = extent.range().end();
+        }
+      }
+      return encodeEntries(output, new Span(position, range.end()));
+    }
+
+    private @Nullable Bytes encodeEntries(SegmentWriter output, Span part) throws IOException {
+      try (StoreIterator entries = seal.getView().openIterator(part, Direction.FORWARD)) {
+        return entries.next()
+            ? output.addEntries(entries, part.end(), limits, this::mayContinue)
+            : part.end();
       }
     }
 

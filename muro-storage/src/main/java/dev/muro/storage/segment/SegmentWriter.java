@@ -5,11 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Invariants;
+import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -19,22 +23,65 @@ public final class SegmentWriter implements AutoCloseable {
   /** Long work asks after this many entries whether it may continue. */
   static final int ENTRIES_PER_STEP = 64;
 
+  /** A seal encodes the rows of a shorter inline segment again, together with the next ones. */
+  private static final int MIN_COPIED_ROW_COUNT = BlockBuilder.MAX_ROW_COUNT * 3 / 8;
+
+  /** Null when writing a file. */
+  private final @Nullable ByteArrayOutputStream inlineContent;
+
   private final PageWriter pages;
   private final Documents.Writer documents;
-  private final BlockBuilder block;
-  private final SegmentIndex.Builder index = new SegmentIndex.Builder();
-  private final KeyBounds bounds = new KeyBounds();
   private final IntList keyHashes = new IntArrayList();
-  private final CRC32C contentChecksum = new CRC32C();
   private final BytesWriter page = new BytesWriter();
+  private BlockBuilder block;
+  private SegmentIndex.Builder index = new SegmentIndex.Builder();
+  private KeyBounds bounds = new KeyBounds();
+  private int contentChecksum;
   private @Nullable Bytes lastKey;
   private long entryBytes;
 
   /** Creates the file {@code path}, which must not exist. */
   public SegmentWriter(Path path) throws IOException {
-    pages = new PageWriter(path);
+    this(new PageWriter(path), null);
+  }
+
+  private SegmentWriter(PageWriter pages, @Nullable ByteArrayOutputStream inlineContent) {
+    this.pages = pages;
+    this.inlineContent = inlineContent;
     documents = new Documents.Writer(pages);
     block = new BlockBuilder(documents);
+  }
+
+  /** Returns a writer for any number of calls of {@link #encodeInline}. It needs no closing. */
+  static SegmentWriter createInline() {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    return new SegmentWriter(new PageWriter(content), content);
+  }
+
+  /** Encodes and verifies an inline segment of the ascending {@code keys}, without documents. */
+  LiveSegment encodeInline(long id, List<Bytes> keys, List<Bytes> values) throws IOException {
+    requireNonNull(inlineContent).reset();
+    pages.resetOffset();
+    keyHashes.clear();
+    block = block.getRowCount() == 0 ? block : new BlockBuilder(documents);
+    index = new SegmentIndex.Builder();
+    bounds = new KeyBounds();
+    contentChecksum = 0;
+    lastKey = null;
+    // Equal blocks, since a short last one would stay short in the file.
+    int blockRowCount =
+        Math.ceilDiv(keys.size(), Math.ceilDiv(keys.size(), BlockBuilder.MAX_ROW_COUNT));
+    for (int row = 0; row < keys.size(); row++) {
+      addEntry(keys.get(row), values.get(row));
+      if (block.getRowCount() == blockRowCount) {
+        writeBlock();
+      }
+    }
+    finishFile();
+    SegmentFile segment = new SegmentFile(inlineContent.toByteArray(), StoreException::new);
+    var _ = segment.tryVerifyContent(() -> true);
+    return new LiveSegment(
+        id, segment, keys.size() < MIN_COPIED_ROW_COUNT ? null : keyHashes.toIntArray());
   }
 
   /**
@@ -50,27 +97,41 @@ public final class SegmentWriter implements AutoCloseable {
       BooleanSupplier mayContinue)
       throws IOException {
     try (SegmentWriter writer = new SegmentWriter(path)) {
-      boolean hasEntry = true;
-      for (; hasEntry && !limits.isReachedBy(writer); hasEntry = entries.next()) {
-        if (writer.getRowCount() % ENTRIES_PER_STEP == 0 && !mayContinue.getAsBoolean()) {
-          return null;
-        }
-        writer.addEntry(entries.getKey(), entries.getValue());
+      Bytes omittedKey = writer.addEntries(entries, end, limits, mayContinue);
+      if (omittedKey != null) {
+        writer.finishFile();
       }
-      writer.finishFile();
-      return hasEntry ? entries.getKey() : end;
+      return omittedKey;
     }
   }
 
-  static void updateContentChecksum(CRC32C checksum, Bytes key, Bytes value) {
-    checksum.update(key.unwrap());
-    checksum.update(key.length());
+  /** Like {@link #writeEntries}, but appends to this file. */
+  @Nullable Bytes addEntries(
+      StoreIterator entries, Bytes end, SegmentLimits limits, BooleanSupplier mayContinue)
+      throws IOException {
+    boolean hasEntry = true;
+    for (; hasEntry && !limits.isReachedBy(this); hasEntry = entries.next()) {
+      if (getRowCount() % ENTRIES_PER_STEP == 0 && !mayContinue.getAsBoolean()) {
+        return null;
+      }
+      addEntry(entries.getKey(), entries.getValue());
+    }
+    return hasEntry ? entries.getKey() : end;
+  }
+
+  /**
+   * Returns an entry's term of the content checksum. That is a sum, so that the checksum of copied
+   * segments follows from theirs.
+   */
+  static int computeEntryChecksum(int keyHash, Bytes value) {
+    CRC32C checksum = new CRC32C();
     checksum.update(value.unwrap());
+    return HashCommon.mix(HashCommon.mix(keyHash) + (int) checksum.getValue());
   }
 
   /** Appends an entry, whose {@code key} must be above all earlier ones. */
   public void addEntry(Bytes key, Bytes value) throws IOException {
-    Invariants.check(lastKey == null || lastKey.compareTo(key) < 0, "keys must ascend");
+    checkAscending(key);
     lastKey = key;
     entryBytes += key.length() + value.length();
     if (block.getRowCount() == 0) {
@@ -78,11 +139,38 @@ public final class SegmentWriter implements AutoCloseable {
     }
     block.addEntry(key, value);
     bounds.addKey(key);
-    keyHashes.add(FilterPages.computeHash(key));
-    updateContentChecksum(contentChecksum, key, value);
+    int keyHash = FilterPages.computeHash(key);
+    keyHashes.add(keyHash);
+    contentChecksum += computeEntryChecksum(keyHash, value);
     if (block.isFull()) {
       writeBlock();
     }
+  }
+
+  private void checkAscending(Bytes key) {
+    Invariants.check(lastKey == null || lastKey.compareTo(key) < 0, "keys must ascend");
+  }
+
+  /** Appends the blocks of an inline {@code segment} that has its key hashes, as they are. */
+  void copyBlocks(LiveSegment segment) throws IOException {
+    SegmentIndex source = segment.getFile().getIndex();
+    checkAscending(source.getFirstKey(0));
+    if (block.getRowCount() > 0) {
+      writeBlock();
+    }
+    for (int blockIndex = 0; blockIndex < source.getBlockCount(); blockIndex++) {
+      long address = source.getBlockAddress(blockIndex);
+      page.clear();
+      page.writeRaw(
+          segment.getFile().readPage(address, true), 0, PageWriter.getContentLength(address));
+      index.startBlock(source.getFirstKey(blockIndex));
+      index.finishBlock(pages.writePage(page));
+    }
+    Bytes endKey = source.getFirstKey(source.getBlockCount());
+    lastKey = endKey.slice(0, endKey.length() - 1);
+    bounds.addBounds(source.getBounds());
+    keyHashes.addElements(keyHashes.size(), requireNonNull(segment.getKeyHashes()));
+    contentChecksum += source.getContentChecksum();
   }
 
   public int getRowCount() {
@@ -94,7 +182,7 @@ public final class SegmentWriter implements AutoCloseable {
     return pages.getSizeBytes();
   }
 
-  /** Returns the size of the keys and values. */
+  /** Returns the size of the keys and values that were encoded, rather than copied. */
   long getEntryBytes() {
     return entryBytes;
   }
@@ -108,9 +196,9 @@ public final class SegmentWriter implements AutoCloseable {
     long indexAddress =
         pages.writePage(
             index.encodeIndex(
-                requireNonNull(lastKey, "the segment is empty"),
+                requireNonNull(lastKey, "the segment is empty").successor(),
                 getRowCount(),
-                (int) contentChecksum.getValue(),
+                contentChecksum,
                 filter,
                 bounds));
     pages.writePage(new BytesWriter().writeLong(indexAddress).writeLong(SegmentFile.MAGIC_NUMBER));

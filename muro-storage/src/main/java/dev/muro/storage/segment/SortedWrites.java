@@ -24,6 +24,31 @@ final class SortedWrites implements NetWrites {
     sizeBytes += key.length() + (value == null ? 0 : value.length());
   }
 
+  /** Returns these writes, which delete no range, and then {@code later}. No key is in both. */
+  NetWrites concatWrites(NetWrites later) {
+    return new NetWrites() {
+      @Override
+      public List<Span> getDeletedRanges() {
+        return later.getDeletedRanges();
+      }
+
+      @Override
+      public int getEntryCount() {
+        return writes.size() + later.getEntryCount();
+      }
+
+      @Override
+      public int getSizeBytes() {
+        return sizeBytes + later.getSizeBytes();
+      }
+
+      @Override
+      public int visitWrites(Visitor visitor) {
+        return SortedWrites.this.visitWrites(visitor) + later.visitWrites(visitor);
+      }
+    };
+  }
+
   @Override
   public List<Span> getDeletedRanges() {
     return deletedRanges;

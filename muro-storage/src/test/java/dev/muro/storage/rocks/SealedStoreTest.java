@@ -32,6 +32,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,8 @@ final class SealedStoreTest {
     }
 
     void runStep() throws Exception {
-      switch (random.nextInt(17)) {
+      store.createSealer().setLoadedRanges(listKeySpaces());
+      switch (random.nextInt(20)) {
         case 0, 1, 2, 3 -> writeRandomBatch();
         case 4, 5, 6, 7, 8 -> sealRange();
         case 9 -> flushStore();
@@ -104,10 +106,43 @@ final class SealedStoreTest {
         case 13 -> removeDeletedData();
         case 14 -> restartAfterCrash();
         case 15 -> clearKeySpace();
+        case 16, 17, 18 -> loadRuns();
         default -> store.drainBuffer();
       }
       checkReads(store, history.getLast());
       views.forEach(this::checkReads);
+    }
+
+    private List<Span> listKeySpaces() {
+      return keys.stream().map(StoreKeys::getKeySpaceRange).distinct().toList();
+    }
+
+    /** Mostly empties a range, and then fills it by runs in random order, among other writes. */
+    private void loadRuns() {
+      Span range = drawRange(900);
+      if (random.nextInt(4) > 0) {
+        writeBatch(range, 0, 0);
+      }
+      if (random.nextInt(3) == 0) {
+        sealRange();
+      }
+      List<Bytes> loadedKeys = keys.stream().filter(range::contains).toList();
+      List<List<Bytes>> runs = new ArrayList<>();
+      for (int start = 0; start < loadedKeys.size(); start += runs.getLast().size()) {
+        runs.add(
+            loadedKeys.subList(
+                start, Math.min(loadedKeys.size(), start + random.nextInt(20, 320))));
+      }
+      Collections.shuffle(runs, random);
+      for (List<Bytes> run : runs) {
+        writeBatch(null, run, random.nextInt(3), 2);
+        if (random.nextInt(4) > 0) {
+          store.drainBuffer();
+        }
+        if (random.nextInt(6) == 0) {
+          sealRange();
+        }
+      }
     }
 
     private void writeRandomBatch() {
@@ -124,11 +159,20 @@ final class SealedStoreTest {
     }
 
     private void writeBatch(@Nullable Span range, int writeCount, int deletionOdds) {
+      writeBatch(range, List.of(), writeCount, deletionOdds);
+    }
+
+    private void writeBatch(
+        @Nullable Span range, List<Bytes> run, int writeCount, int deletionOdds) {
       NavigableMap<Bytes, Bytes> expected = new TreeMap<>(history.getLast());
       WriteBatch batch = store.createBatch();
       if (range != null) {
         batch.deleteRange(range);
         expected.subMap(range.start(), range.end()).clear();
+      }
+      for (Bytes key : run) {
+        expected.put(key, generator.createVersion());
+        batch.put(key, expected.get(key));
       }
       for (int index = 0; index < writeCount; index++) {
         Bytes key = keys.get(random.nextInt(keys.size()));
@@ -163,6 +207,8 @@ final class SealedStoreTest {
               case 2, 3, 4 -> writeBatch(20, 0);
               case 5 -> checkCrashImage();
               case 6 -> importRange();
+              case 7 ->
+                  writeBatch(null, keys.stream().filter(drawRange(200)::contains).toList(), 0, 0);
               default -> {}
             }
             store.drainBuffer();
