@@ -48,21 +48,34 @@ The latencies are from three alternating runs of 10 s on warm nodes. The other f
 The first closing pass suspended the table's tails, like every rewrite. The reads overloaded the node, and nearly all operations missed for 26 s. A rewrite that keeps the
 bounds now keeps the tails, and the merge of empty months is a rewrite of its own. The pass then took 4.3 s.
 
-## Why it is off by default
+## Loads without a directory
 
-A tail's shape lists the slices, so each change of them discards all tails, and a tail over slices loads more slowly than one from an index.
-At 3,000 operations/s, 1,095 operations missed after the merge, and the read p99 was 1.8 s after the closing. A month's new bound is added a week before its end, which can be payday.
+With slicing on, dfad5e29 missed 41 to 47% on `deep`, and loaded in 906 s instead of 700. A load wrote a directory entry per row, and the closing rewrite then read every row to prove that it needed none.
+A step of that pass read 16,384 rows from each of 24 slices in turn, without a deadline, and timed out for ever. A step now reads that many rows in all, in one round. But a load needs no such pass:
 
-On `deep`, dfad5e29 with slicing on missed 41 to 47% in three runs. One rewrite, probably the closing, never finished: "did not answer a SPAN_PASS request within 4000 ms".
-That build still suspended the tails during a rewrite. The timeout is undiagnosed. A suspect is `UnchangedRows.findPrefix`, which reads a page of up to 2 MiB from each of 24 slices without looking at the step's deadline.
+| Option for a loaded row | Cost | Verdict |
+|---|---|---|
+| A directory entry | A second key on three copies, and a scan of the table at the closing | Remains for keys that do not follow the time |
+| No entry, and a probe of all months | 24 lookups per row, or a scan of the batch's key range in each month. A load by month would read each row 12 times. | Not built |
+| A forwarding entry in the slice that covers the key | No check beside the claim, but every scan, tail and segment would have to skip such entries | Not built |
+| **Each month's key range is predicted from the load's first rows** | The claim is the row itself, and the directory must lack its key | Chosen |
 
-The default can change once that pass finishes, tails survive a change of the slices, and a run on several sites confirms the figures.
+The prediction sorts the first batch by time and by an integer key column, and pairs them by rank. It interpolates at each month's start, and extrapolates for a load by month. A row outside its range gets an entry, as before.
+The benchmark's identifiers are linear in time, so it gets none. Serial numbers that arrive by month will drift out of their extrapolated ranges, and then cost what they did.
+
+One scan could prove a batch's keys absent from the directory, but its span lock would make parallel loads of unsorted rows conflict. So they are conditions of the commit, which the leader checks with one seek per run.
+
+If both halves of the first batch have the same months, the load is not ordered by time, and the empty months up to the present become one slice at once. Their later merge had come 37 s after a load, among the tellers.
+
+The same node and rows as above, on a shared machine, one run each with a profiler attached:
+
+| Step | Rows/s | Sessions; node loop, µs per row |
+|---|---|---|
+| Predicted ranges in 50 slices, with a lookup per directory key | 136,000 | 6.3; 2.5 |
+| 28 slices, a binary search for a row's slice, probes of overlapping slices only, and a seek per run of directory keys | 364,000 | 3.5; 1.5 |
 
 ## Not done
 
-- The allocator still cuts a slice of the earlier form off a large table with wide rows, without a payback test, so that inserts can move without the history.
-  An insert into a whole slice would probe that history until it is closed. Remove the trigger when `slicing` is on by default.
-- A load writes a directory entry for every row, which the closing then drops.
 - An existing table that is sliced as it grows keeps its history in one slice. Cutting that by month in one rewrite copies nearly all of it. A rewrite per month would scan
   the whole old slice each time, because its rows are ordered by parent.
 - A table that is filled by `INSERT` keeps its documents with the narrow columns until the allocator cuts them off.

@@ -1,5 +1,7 @@
 package dev.muro.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -96,7 +98,13 @@ final class LayoutFactory {
     return slices.getFirst().state() == null
         ? old.hasWholeSlices()
         : old.slices().stream().noneMatch(TableLayout.Slice::isClosed)
-            && slices.stream().anyMatch(TableLayout.Slice::isClosed);
+            && slices.stream().anyMatch(slice -> slice.isClosed() && coversMoreKeys(slice));
+  }
+
+  private boolean coversMoreKeys(TableLayout.Slice slice) {
+    TableLayout old = table.layout();
+    SliceState before = old.slices().get(old.findSlice(slice.lowerBound())).state();
+    return before == null || !before.coversKeysOf(requireNonNull(slice.state()));
   }
 
   /**

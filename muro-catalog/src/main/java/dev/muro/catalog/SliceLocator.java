@@ -94,7 +94,8 @@ public final class SliceLocator {
     return slices;
   }
 
-  private boolean isCoveredBy(int slice) {
+  /** Returns whether a reader looks for the suffix in {@code slice} itself. */
+  public boolean isCoveredBy(int slice) {
     List<Span> ranges = requireNonNull(layout.slices().get(slice).state()).keyRanges();
     if (ranges == null) {
       return false;

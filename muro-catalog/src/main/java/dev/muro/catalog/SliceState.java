@@ -29,6 +29,13 @@ public record SliceState(
     return keyRanges != null && keyRanges.isEmpty();
   }
 
+  /** Returns whether it covers some keys, but none above some value of a key column. */
+  public boolean hasBoundedKeys() {
+    return keyRanges != null
+        && keyRanges.stream()
+            .anyMatch(range -> !range.end().equals(StorageKeys.ALL_SUFFIXES.end()));
+  }
+
   /** Returns a state for the rows of both slices, in which few more of them need an entry. */
   public SliceState mergeWith(SliceState other) {
     List<Span> own = keyRanges;
@@ -46,15 +53,30 @@ public record SliceState(
     return new SliceState(false, omitsOrderIndexes && other.omitsOrderIndexes, merged);
   }
 
+  /** Returns whether some key is covered by both states. */
+  public boolean sharesKeysWith(SliceState other) {
+    List<Span> own = keyRanges;
+    List<Span> others = other.keyRanges;
+    if (own == null || others == null) {
+      return false;
+    }
+    for (int distance = 1; distance <= Math.min(own.size(), others.size()); distance++) {
+      if (!own.get(own.size() - distance).overlaps(others.get(others.size() - distance))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns whether this state covers every key that {@code other} covers. */
   public boolean coversKeysOf(SliceState other) {
     List<Span> own = keyRanges;
     List<Span> others = other.keyRanges;
     return others == null
-        || coversAllKeys()
         || (own != null
-            && own.size() == others.size()
+            && own.size() <= others.size()
             && IntStream.range(0, own.size())
-                .allMatch(index -> own.get(index).contains(others.get(index))));
+                .allMatch(
+                    index -> own.reversed().get(index).contains(others.reversed().get(index))));
   }
 }

@@ -203,11 +203,17 @@ public record TableLayout(
 
   /** Returns the index of the slice of {@code encodedValue}, which is in the key format. */
   public int findSlice(Bytes encodedValue) {
-    int sliceIndex = slices.size() - 1;
-    while (slices.get(sliceIndex).lowerBound().compareTo(encodedValue) > 0) {
-      sliceIndex--;
+    int low = 0;
+    int high = slices.size() - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (slices.get(middle).lowerBound().compareTo(encodedValue) > 0) {
+        high = middle - 1;
+      } else {
+        low = middle;
+      }
     }
-    return sliceIndex;
+    return low;
   }
 
   /** Returns the values of the slice at {@code sliceIndex}, in the key format. */

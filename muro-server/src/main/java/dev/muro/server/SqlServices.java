@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
@@ -180,7 +181,11 @@ public record SqlServices(
                     policy ->
                         new LayoutPolicy(
                             policy.allowsLayoutChanges(),
-                            policy.allowsLayoutChanges() && policy.slicesHistories()));
+                            policy.allowsLayoutChanges()
+                                && !policy.skipsSlicing()
+                                && data.catalogStore()
+                                    .getTopology()
+                                    .isActive(ClusterFeature.WHOLE_SLICES)));
     // These run statements, and a statement starts them.
     CompletableFuture<SliceMaintainer> slices = new CompletableFuture<>();
     CompletableFuture<BatchService> batches = new CompletableFuture<>();

@@ -106,7 +106,6 @@ class WholeSliceTest extends ClusterTestBase {
   @Test
   void firstLoadOfAHistoryGetsMonthlySlicesThatClose() throws Exception {
     executeSql(
-        "CALL muro.set_allocator('slicing', 'on')",
         "CREATE TABLE wallets (id int PRIMARY KEY)",
         "INSERT INTO wallets SELECT generate_series(0, 9)",
         "CREATE TABLE entries (wallet_id int NOT NULL REFERENCES wallets, id int, day date NOT NULL,"
@@ -118,7 +117,7 @@ class WholeSliceTest extends ClusterTestBase {
         IntStream.range(0, 1000)
             .mapToObj(
                 id -> id % 10 + "\t" + id + "\t" + LocalDate.of(2024, 1, 1).plusDays(id / 10)));
-    executeSql("CALL muro.set_allocator('slicing', 'off')", "CALL muro.close_slices('entries')");
+    executeSql("CALL muro.close_slices('entries')");
 
     TableDescriptor table = cluster.getNode(3).getCatalog().getTable("entries");
     List<TableLayout.Slice> slices = table.layout().slices();
@@ -126,12 +125,10 @@ class WholeSliceTest extends ClusterTestBase {
     assertThat(slices.get(1).state())
         .isEqualTo(
             new SliceState(
-                true,
-                true,
-                List.of(new Span(KeyCodec.encode(310L), KeyCodec.encode(599L).successor()))));
+                true, true, List.of(new Span(KeyCodec.encode(310L), KeyCodec.encode(600L)))));
     assertThat(slices.get(3).state()).isEqualTo(SliceState.PROBED);
     assertThat(slices.subList(4, slices.size()))
-        .allMatch(slice -> SliceState.LISTED.equals(slice.state()));
+        .noneMatch(slice -> slice.isClosed() || slice.state().coversAllKeys());
     assertThat(executeSql("SELECT id FROM entries WHERE wallet_id = 7 ORDER BY day DESC LIMIT 11"))
         .startsWith("997", "987")
         .endsWith("897");
@@ -143,6 +140,51 @@ class WholeSliceTest extends ClusterTestBase {
       TestCluster.executeSql(archiver, "COMMIT");
     }
     assertThat(executeSql("SELECT count(*) FROM entries")).containsExactly("691");
+  }
+
+  /** The keys follow the days, apart from every 50th, whose row has a directory entry. */
+  @Test
+  void keysStayUniqueInsideAndOutsideTheirPredictedRanges() throws Exception {
+    executeSql(
+        "CREATE TABLE payers AS SELECT generate_series(0, 99) id",
+        "ALTER TABLE payers ADD PRIMARY KEY (id)",
+        "CREATE TABLE payments (owner_id int NOT NULL REFERENCES payers, id int, day date NOT NULL,"
+            + " PRIMARY KEY (owner_id, id))",
+        "CREATE INDEX ON payments (owner_id, day)");
+    copyRows("payments", createPayments(0, 20));
+    TableLayout layout = cluster.getNode(3).getCatalog().getTable("payments").layout();
+    // Four months, the next one, the gap up to the present, and two or three slices from there on.
+    assertThat(layout.slices()).hasSizeBetween(8, 9);
+    assertThat(layout.slices().subList(0, 6)).allMatch(slice -> slice.state().hasBoundedKeys());
+
+    for (int round = 0; round < 2; round++) {
+      for (int id : List.of(7, 49, 99)) {
+        for (String day : List.of("2024-01-08", "2024-02-19", "2024-04-09", "2100-01-01")) {
+          String duplicate = "3\t%d\t%s".formatted(id, day);
+          assertThatThrownBy(
+                  () ->
+                      copyRows(
+                          "payments", Stream.concat(createPayments(50, 53), Stream.of(duplicate))))
+              .hasMessageContaining("payments_pkey");
+          assertSqlState("23505", "INSERT INTO payments VALUES (3, %d, '%s')".formatted(id, day));
+        }
+      }
+      assertThat(executeSql("SELECT day FROM payments WHERE owner_id = 3 AND id IN (48, 49)"))
+          .containsExactlyInAnyOrder("2024-02-18", "2024-01-01");
+      executeSql("CALL muro.close_slices('payments')");
+    }
+    copyRows("payments", createPayments(50, 53));
+    assertThat(executeSql("SELECT count(*) FROM payments")).containsExactly("2300");
+  }
+
+  private static Stream<String> createPayments(int firstOwnerId, int endOwnerId) {
+    return IntStream.range(100 * firstOwnerId, 100 * endOwnerId)
+        .mapToObj(
+            index -> {
+              int id = index % 100;
+              LocalDate day = LocalDate.of(2024, 1, 1).plusDays(id % 50 == 49 ? 0 : id);
+              return index / 100 + "\t" + id + "\t" + day;
+            });
   }
 
   /** Repeats each statement on a table without slices, and compares the outcomes. */

@@ -199,7 +199,7 @@ public final class DesignSearch {
                             uses,
                             new PartPlacements(input, table, uses, clustering.getSharedFraction()),
                             queryCopies)
-                        .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0))
+                        .findBest())
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
             .ifPresent(options::add);
       }
@@ -239,22 +239,6 @@ public final class DesignSearch {
       busyCount += siteBusyCount;
     }
     return 2 * busyCount > cluster.topology().getNodeIds().size();
-  }
-
-  /** Returns the size of the table's last slice, divided among the sites that have clients. */
-  private static double computeNewestSliceBytes(Input input, TableDescriptor table) {
-    List<Integer> keySpaceIds = table.layout().slices().getLast().keySpaceIds();
-    long siteCount =
-        input.workload().batches().stream().map(Workload.Batch::origin).distinct().count();
-    double bytes =
-        input.cluster().groups().stream()
-            .flatMap(
-                group ->
-                    keySpaceIds.stream().map(id -> group.bytesByKeySpace().getOrDefault(id, 0L)))
-            .mapToDouble(Long::doubleValue)
-            .sum();
-    // Clients of a single site show no regions that could move.
-    return siteCount < 2 ? 0 : bytes / siteCount;
   }
 
   /**

@@ -15,12 +15,10 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.physical.TableAccess;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
-import dev.muro.types.Infinities;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,7 +28,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one table's column groups and slices together, for its short and its analytic statements,
@@ -51,23 +48,6 @@ final class FragmentationSearch {
 
   /** A slice for a query's condition must exclude most rows. */
   private static final double MAX_SLICE_SHARE = 0.25;
-
-  /**
-   * The cap on the bytes per site of the slice that receives inserts, which must move before the
-   * inserts can. It is what half a minute of copying carries.
-   */
-  private static final double MAX_NEWEST_SLICE_BYTES = 600e6;
-
-  /**
-   * The same for a table without slices: what the slowest link carries in that time. A table can
-   * have only so many.
-   */
-  private static final double MAX_UNSLICED_BYTES = 200e6;
-
-  /** The keys of a sliced table move too. In narrower rows they are too large a share. */
-  private static final double MIN_SLICED_ROW_BYTES = 1_000;
-
-  private static final double MIN_INSERTS_PER_SECOND = 1;
 
   /** A row stays in the caches for about this long after a read. */
   private static final double RESIDENCE_SECONDS = 300;
@@ -113,18 +93,10 @@ final class FragmentationSearch {
             .toArray();
   }
 
-  /**
-   * Returns the best change, if one gains enough or the newest slice exceeds its cap.
-   *
-   * @param newestSliceBytes the size per site of the slice that receives inserts
-   */
-  Optional<RewriteOption> findBest(double newestSliceBytes) {
-    Optional<Slicing> required =
-        newestSliceBytes > (table.layout().isSliced() ? MAX_NEWEST_SLICE_BYTES : MAX_UNSLICED_BYTES)
-            ? findNewSlice()
-            : Optional.empty();
+  /** Returns the best change, if one gains enough. */
+  Optional<RewriteOption> findBest() {
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
-    List<Slicing> slicings = required.map(List::of).orElseGet(this::listSlicings);
+    List<Slicing> slicings = listSlicings();
     double presentScore =
         computeShortScore(table.layout())
             + queryCopies.computeBestScore(queries, environment.catalog(), environment.layout());
@@ -134,17 +106,17 @@ final class FragmentationSearch {
         LayoutChange.Fragment change =
             unchanged.withColumnGroups(groups).withSlices(slicing.column(), slicing.bounds());
         if (!change.equals(unchanged)) {
-          evaluateChange(change, presentScore, required.isPresent()).ifPresent(options::add);
+          evaluateChange(change, presentScore).ifPresent(options::add);
         }
       }
     }
     return options.stream()
         .max(Comparator.comparingDouble(RewriteOption::gain))
-        .filter(option -> required.isPresent() || option.gain() > MIN_RELATIVE_GAIN * presentScore);
+        .filter(option -> option.gain() > MIN_RELATIVE_GAIN * presentScore);
   }
 
   private Optional<RewriteOption> evaluateChange(
-      LayoutChange.Fragment change, double presentScore, boolean required) {
+      LayoutChange.Fragment change, double presentScore) {
     Catalog catalog;
     try {
       catalog = environment.catalog().applyLayoutChange(change);
@@ -175,8 +147,8 @@ final class FragmentationSearch {
             .then(
                 costs.estimateWrite(
                     copied.size() + (changed.layout().isSliced() ? 1 : 0), sumBytes(copied)));
-    double price = required ? 0 : objective.computeScore(rewrite.times(statistics.rowCount()));
-    return Optional.of(new RewriteOption(change, gain, price, describeChange(changed, required)));
+    double price = objective.computeScore(rewrite.times(statistics.rowCount()));
+    return Optional.of(new RewriteOption(change, gain, price, describeChange(changed)));
   }
 
   /**
@@ -279,9 +251,7 @@ final class FragmentationSearch {
             }
             Bytes encoded = KeyCodec.encode(time);
             long selectedCount =
-                encodeSample(column.index(), _ -> true)
-                    .filter(value -> value.compareTo(encoded) >= 0)
-                    .count();
+                encodeSample(column.index()).filter(value -> value.compareTo(encoded) >= 0).count();
             if (selectedCount < MAX_SLICE_SHARE * statistics.sampleRows().size()) {
               slicings.add(addBound(column.index(), encoded));
             }
@@ -290,28 +260,6 @@ final class FragmentationSearch {
       }
     }
     return List.copyOf(slicings);
-  }
-
-  /**
-   * Returns a slice from the time that inserts now write. Sampled rows can all be much older.
-   * Infinite values are ignored, since no insert of a current time would reach their slice.
-   */
-  private Optional<Slicing> findNewSlice() {
-    if (table.layout().hasWholeSlices()
-        || Arrays.stream(columnBytes).sum() < MIN_SLICED_ROW_BYTES) {
-      return Optional.empty();
-    }
-    return uses.stream()
-        .filter(use -> use.rowsPerSecond() >= MIN_INSERTS_PER_SECOND)
-        .flatMap(use -> use.insertedTimes().entrySet().stream())
-        .filter(time -> isSliceColumn(time.getKey()))
-        .findFirst()
-        .map(
-            time ->
-                addBound(
-                    time.getKey(),
-                    encodeSample(time.getKey(), value -> !Infinities.isInfinite(value))
-                        .reduce(time.getValue(), Bytes::max)));
   }
 
   /** An update of a sliced table's row is never applied in place, so such a table is not sliced. */
@@ -329,10 +277,8 @@ final class FragmentationSearch {
     return new Slicing(column, List.copyOf(bounds));
   }
 
-  private Stream<Bytes> encodeSample(int column, Predicate<@Nullable Object> filter) {
-    return statistics.sampleRows().stream()
-        .filter(row -> filter.test(row[column]))
-        .map(row -> KeyCodec.encode(new Object[] {row[column]}));
+  private Stream<Bytes> encodeSample(int column) {
+    return statistics.sampleRows().stream().map(row -> KeyCodec.encode(new Object[] {row[column]}));
   }
 
   private double computeShortScore(TableLayout layout) {
@@ -374,7 +320,7 @@ final class FragmentationSearch {
     return groups.stream().flatMap(List::stream).mapToDouble(column -> columnBytes[column]).sum();
   }
 
-  private String describeChange(TableDescriptor changed, boolean required) {
+  private String describeChange(TableDescriptor changed) {
     TableLayout layout = changed.layout();
     List<String> parts = new ArrayList<>();
     if (layout.slices().size() < table.layout().slices().size()) {
@@ -394,9 +340,7 @@ final class FragmentationSearch {
       parts.add(
           "start a slice by "
               + table.columns().get(layout.sliceColumn()).name()
-              + (required
-                  ? ", so that inserts can move without the history"
-                  : " for analytic queries"));
+              + " for analytic queries");
     }
     return table.name() + ": " + String.join("; ", parts);
   }

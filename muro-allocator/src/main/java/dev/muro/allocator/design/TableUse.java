@@ -1,20 +1,12 @@
 package dev.muro.allocator.design;
 
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.Bytes;
-import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.workload.WhatIfPlanner;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.sql.plan.LogicalPlan;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.Infinities;
-import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
-import dev.muro.types.expr.Expression;
-import dev.muro.types.expr.Expressions;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,8 +19,6 @@ import java.util.stream.Stream;
 /**
  * The rate at which one short statement uses {@code columns} of a table's rows.
  *
- * @param insertedTimes by column: the dates and timestamps that one execution inserted, in the key
- *     format
  * @param originShares the share of the executions at each site
  */
 record TableUse(
@@ -36,10 +26,9 @@ record TableUse(
     Kind kind,
     BitSet columns,
     double rowsPerSecond,
-    Map<Integer, Bytes> insertedTimes,
     Map<SiteId, Double> originShares) {
   TableUse(int tableId, Kind kind, BitSet columns, double rowsPerSecond) {
-    this(tableId, kind, columns, rowsPerSecond, Map.of(), Map.of());
+    this(tableId, kind, columns, rowsPerSecond, Map.of());
   }
 
   /** Each is bound and planned once per round. */
@@ -77,7 +66,7 @@ record TableUse(
                     rate.origin(),
                     rate.executionsPerSecond() / total.executionsPerSecond(),
                     Double::sum));
-    return new TableUse(tableId, kind, columns, rowsPerSecond, insertedTimes, shares);
+    return new TableUse(tableId, kind, columns, rowsPerSecond, shares);
   }
 
   /** Returns the columns that updates assign, in a table of {@code columnCount} columns. */
@@ -122,13 +111,10 @@ record TableUse(
           with.writeOrder().stream()
               .flatMap(index -> analyzeAction(environment, rate, with.steps().get(index).action()));
       case BoundStatement.Insert insert ->
-          Stream.of(
-              useAllColumns(
-                  insert.table(), Kind.INSERT, rate, evaluateTimes(insert.source(), rate)));
-      case BoundStatement.Merge merge ->
-          Stream.of(useAllColumns(merge.table(), Kind.UPDATE, rate, Map.of()));
+          Stream.of(useAllColumns(insert.table(), Kind.INSERT, rate));
+      case BoundStatement.Merge merge -> Stream.of(useAllColumns(merge.table(), Kind.UPDATE, rate));
       case BoundStatement.Delete delete ->
-          Stream.of(useAllColumns(delete.table(), Kind.UPDATE, rate, Map.of()));
+          Stream.of(useAllColumns(delete.table(), Kind.UPDATE, rate));
       case BoundStatement.Update update ->
           Stream.of(
               new TableUse(
@@ -158,39 +144,13 @@ record TableUse(
     };
   }
 
-  private static TableUse useAllColumns(
-      TableDescriptor table, Kind kind, StatementRate rate, Map<Integer, Bytes> insertedTimes) {
+  private static TableUse useAllColumns(TableDescriptor table, Kind kind, StatementRate rate) {
     BitSet columns = new BitSet();
     columns.set(0, table.columns().size());
-    return new TableUse(table.id(), kind, columns, rate.rowsPerSecond(), insertedTimes, Map.of());
+    return new TableUse(table.id(), kind, columns, rate.rowsPerSecond());
   }
 
   static boolean isTime(SqlType type) {
     return List.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE).contains(type.kind());
-  }
-
-  private static Map<Integer, Bytes> evaluateTimes(LogicalPlan source, StatementRate rate) {
-    List<Expression> row =
-        switch (source) {
-          case LogicalPlan.Values values -> values.rows().getFirst();
-          case LogicalPlan.Project project -> project.expressions();
-          default -> List.of();
-        };
-    EvaluationContext evaluation = EvaluationContext.decode(rate.statement().evaluationContext());
-    Map<Integer, Bytes> times = new TreeMap<>();
-    for (int column = 0; column < row.size(); column++) {
-      Expression value = row.get(column);
-      if (isTime(value.type()) && Expressions.isRowIndependent(value)) {
-        try {
-          Object time = Expressions.evaluate(value, evaluation);
-          if (!Infinities.isInfinite(time)) {
-            times.put(column, KeyCodec.encode(new Object[] {time}));
-          }
-        } catch (MuroException _) {
-          // That execution failed too, and inserted nothing.
-        }
-      }
-    }
-    return times;
   }
 }

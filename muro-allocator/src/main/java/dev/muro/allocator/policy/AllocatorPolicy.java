@@ -21,11 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     one spreads groups over more nodes, so that more transactions span groups
  * @param constraints by table name, as releases up to 0.3.0 stored them, until they have moved into
  *     the catalog
- * @param slicesHistories whether tables with the form of a history get monthly slices by
- *     themselves. A month can then be dropped at once, and is stored as column segments. Off,
- *     because a tail over slices loads slowly, and each change of the slices discards all tails.
- *     Turn it on for a history that exceeds the memory or has a retention period; see
- *     journal/whole-slices.md
+ * @param skipsSlicing whether tables with the form of a history get no monthly slices by
+ *     themselves; see journal/whole-slices.md
  * @param maxCommitSeconds by table name: how long leases and further copies may make a commit take
  */
 public record AllocatorPolicy(
@@ -35,7 +32,7 @@ public record AllocatorPolicy(
     double surgeShare,
     Map<String, PlacementConstraint> constraints,
     List<Peak> peaks,
-    @AddedField boolean slicesHistories,
+    @AddedField boolean skipsSlicing,
     @AddedField Map<String, Double> maxCommitSeconds) {
   public static final AllocatorPolicy DEFAULT =
       new AllocatorPolicy(false, Mode.JOINT, 0.5, 0.6, Map.of(), List.of(), false, Map.of());
@@ -100,27 +97,27 @@ public record AllocatorPolicy(
 
   public AllocatorPolicy withPaused(boolean value) {
     return new AllocatorPolicy(
-        value, mode, alpha, surgeShare, constraints, peaks, slicesHistories, maxCommitSeconds);
+        value, mode, alpha, surgeShare, constraints, peaks, skipsSlicing, maxCommitSeconds);
   }
 
   public AllocatorPolicy withMode(Mode value) {
     return new AllocatorPolicy(
-        paused, value, alpha, surgeShare, constraints, peaks, slicesHistories, maxCommitSeconds);
+        paused, value, alpha, surgeShare, constraints, peaks, skipsSlicing, maxCommitSeconds);
   }
 
   public AllocatorPolicy withAlpha(double value) {
     return new AllocatorPolicy(
-        paused, mode, value, surgeShare, constraints, peaks, slicesHistories, maxCommitSeconds);
+        paused, mode, value, surgeShare, constraints, peaks, skipsSlicing, maxCommitSeconds);
   }
 
   public AllocatorPolicy withSurgeShare(double value) {
     return new AllocatorPolicy(
-        paused, mode, alpha, value, constraints, peaks, slicesHistories, maxCommitSeconds);
+        paused, mode, alpha, value, constraints, peaks, skipsSlicing, maxCommitSeconds);
   }
 
   public AllocatorPolicy withSlicing(boolean value) {
     return new AllocatorPolicy(
-        paused, mode, alpha, surgeShare, constraints, peaks, value, maxCommitSeconds);
+        paused, mode, alpha, surgeShare, constraints, peaks, !value, maxCommitSeconds);
   }
 
   /** Returns whether the cluster may change table layouts by itself. */
@@ -133,12 +130,12 @@ public record AllocatorPolicy(
     Map<String, Double> limits = new TreeMap<>(maxCommitSeconds);
     limits.compute(tableName, (_, _) -> maxSeconds);
     return new AllocatorPolicy(
-        paused, mode, alpha, surgeShare, constraints, peaks, slicesHistories, limits);
+        paused, mode, alpha, surgeShare, constraints, peaks, skipsSlicing, limits);
   }
 
   public AllocatorPolicy withoutConstraints() {
     return new AllocatorPolicy(
-        paused, mode, alpha, surgeShare, Map.of(), peaks, slicesHistories, maxCommitSeconds);
+        paused, mode, alpha, surgeShare, Map.of(), peaks, skipsSlicing, maxCommitSeconds);
   }
 
   /** Returns this policy with {@code peak}, and without those that it replaces or that are over. */
@@ -154,6 +151,6 @@ public record AllocatorPolicy(
             .filter(other -> other.endNanos() > nowNanos && other.operationsPerSecond() > 0)
             .toList();
     return new AllocatorPolicy(
-        paused, mode, alpha, surgeShare, constraints, changed, slicesHistories, maxCommitSeconds);
+        paused, mode, alpha, surgeShare, constraints, changed, skipsSlicing, maxCommitSeconds);
   }
 }

@@ -84,7 +84,6 @@ class DesignSearchTest {
   private boolean usesDepots;
   private boolean hasNamedDepots;
   private boolean hasDistinctManuals;
-  private boolean hasInfiniteEvents;
   private long sampledDevicesPerSite = 20_000;
 
   /** If not empty, the values that replace the manual of a device. */
@@ -244,48 +243,11 @@ class DesignSearchTest {
   }
 
   @Test
-  void largeGrowingTableGetsANewSliceOnlyInTheJointMode() {
+  void sizeAloneAddsNoBound() {
     eventCount = 3_000_000;
-    addStatement(INSERT, false, 500);
-    policy = policy.withMode(AllocatorPolicy.Mode.SEQUENTIAL);
-    assertThat(runRounds(10)).isEmpty();
-
-    policy = AllocatorPolicy.DEFAULT;
-    assertThat(runRounds(10))
-        .singleElement()
-        .isInstanceOfSatisfying(
-            LayoutChange.Fragment.class,
-            change ->
-                assertThat(change.sliceBounds())
-                    .containsExactly(KeyCodec.encode(Instant.parse("2027-03-01T00:00:00Z"))));
-  }
-
-  @Test
-  void sizeAddsNoBoundToWholeSlices() {
-    eventCount = 3_000_000;
-    catalog =
-        catalog.applyLayoutChange(
-            LayoutChange.Fragment.of(catalog.getTable("events"))
-                .withSlices(2, List.of())
-                .withSliceState(Bytes.EMPTY, SliceState.PROBED));
     addStatement(INSERT, false, 500);
     assertThat(runRounds(10))
         .allMatch(change -> ((LayoutChange.Fragment) change).sliceBounds().isEmpty());
-  }
-
-  @Test
-  void newSliceIgnoresInfiniteTimes() {
-    eventCount = 3_000_000;
-    hasInfiniteEvents = true;
-    addStatement("INSERT INTO events VALUES (5, 6, 'infinity', 'x')", false, 250);
-    addStatement(INSERT, false, 250);
-    assertThat(runRounds(10))
-        .singleElement()
-        .isInstanceOfSatisfying(
-            LayoutChange.Fragment.class,
-            change ->
-                assertThat(change.sliceBounds())
-                    .containsExactly(KeyCodec.encode(Instant.parse("2027-03-01T00:00:00Z"))));
   }
 
   @Test
@@ -488,12 +450,7 @@ class DesignSearchTest {
 
   private Object[] createEvent(long id) {
     return new Object[] {
-      id,
-      id,
-      (hasInfiniteEvents && id % 50 == 0)
-          ? Instant.MAX
-          : EPOCH.plus(Duration.ofDays(id * 730 / 200)),
-      "p".repeat(documentBytes)
+      id, id, EPOCH.plus(Duration.ofDays(id * 730 / 200)), "p".repeat(documentBytes)
     };
   }
 

@@ -12,15 +12,19 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.Clock;
+import dev.muro.common.Span;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.YearMonth;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the bounds of the slices that the engine gives a history: the starts of UTC months. */
@@ -31,8 +35,8 @@ public final class MonthlySlices {
   /** The rows of a first load that are older than this many months share the first slice. */
   private static final int MAX_LOADED_MONTH_COUNT = 120;
 
-  /** A load has no index in these slices. Closing builds it if a parent has many rows. */
-  private static final SliceState LOADED = new SliceState(false, true, null);
+  /** Rows that are ordered by time can mix two months at their bound. */
+  private static final int MIN_SAMPLED_MONTH_COUNT = 3;
 
   private MonthlySlices() {}
 
@@ -70,7 +74,8 @@ public final class MonthlySlices {
 
   /**
    * Adds to {@code change} a slice for each month from the oldest of {@code rows} up to the
-   * present, if {@code table} is a history. The rows begin its first load.
+   * present, if {@code table} is a history. The rows begin its first load. The months between the
+   * load's evident end and the present share one slice.
    */
   public static LayoutChange.Fragment addLoadSlices(
       Catalog catalog,
@@ -84,27 +89,60 @@ public final class MonthlySlices {
       return change;
     }
     YearMonth present = YearMonth.from(now);
-    YearMonth oldest =
+    List<YearMonth> rowMonths =
         rows.stream()
             .map(row -> Months.toDateTime(row[column]))
             .filter(Objects::nonNull)
             .map(YearMonth::from)
-            .reduce(present, (first, second) -> first.isBefore(second) ? first : second);
+            .toList();
+    YearMonth oldest =
+        Stream.concat(rowMonths.stream(), Stream.of(present))
+            .min(YearMonth::compareTo)
+            .orElseThrow();
+    // Rows that arrive late fill the month after the newest one, which therefore has an end.
+    YearMonth gapStart =
+        isFairSample(rowMonths) ? Collections.max(rowMonths).plusMonths(2) : present;
     Months months = new Months(table.columns().get(column).type().kind());
-    List<Bytes> bounds = new ArrayList<>();
-    LayoutChange.Fragment result =
-        change.withSlices(column, List.of()).withSliceState(Bytes.EMPTY, LOADED);
+    List<YearMonth> boundMonths = new ArrayList<>();
     for (YearMonth month = YearMonth.from(now.plus(LEAD_TIME)).plusMonths(1);
-        month.isAfter(oldest) && bounds.size() < MAX_LOADED_MONTH_COUNT;
+        month.isAfter(oldest) && boundMonths.size() < MAX_LOADED_MONTH_COUNT;
         month = month.minusMonths(1)) {
-      bounds.addFirst(months.encodeStart(month));
+      if (!month.isAfter(gapStart) || !month.isBefore(present)) {
+        boundMonths.addFirst(month);
+      }
+    }
+    LayoutChange.Fragment result =
+        change.withSlices(column, boundMonths.stream().map(months::encodeStart).toList());
+    KeyPrediction keys = KeyPrediction.fitRows(table, column, rows).orElse(null);
+    YearMonth start = null;
+    for (YearMonth end : boundMonths) {
+      boolean isPast = !end.isAfter(present);
+      List<Span> ranges =
+          keys == null || (start != null && start.isAfter(present))
+              ? null
+              : keys.predictRanges(toStart(start), isPast ? toStart(end) : null);
+      // A load has no order index in the past slices. Closing builds it if a parent has many rows.
       result =
           result.withSliceState(
-              bounds.getFirst(), month.isBefore(present) ? LOADED : SliceState.LISTED);
+              start == null ? Bytes.EMPTY : months.encodeStart(start),
+              new SliceState(false, isPast, ranges));
+      start = end;
     }
-    return result
-        .withSlices(column, bounds)
-        .withSliceState(Bytes.EMPTY, oldest.isBefore(present) ? LOADED : SliceState.LISTED);
+    return result;
+  }
+
+  /**
+   * Returns whether the order of a load seems unrelated to time, so that its first rows show all
+   * its months: both halves of them have the same several months.
+   */
+  private static boolean isFairSample(List<YearMonth> rowMonths) {
+    Set<YearMonth> firstHalf = Set.copyOf(rowMonths.subList(0, rowMonths.size() / 2));
+    return firstHalf.size() >= MIN_SAMPLED_MONTH_COUNT
+        && firstHalf.equals(Set.copyOf(rowMonths.subList(rowMonths.size() / 2, rowMonths.size())));
+  }
+
+  private static @Nullable LocalDateTime toStart(@Nullable YearMonth month) {
+    return month == null ? null : month.atDay(1).atStartOfDay();
   }
 
   /**

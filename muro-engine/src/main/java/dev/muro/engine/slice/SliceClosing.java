@@ -22,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param profiles by slice, for the slices that have rows and are not closed
  * @param presentSlice the slice of the present time, or the last one
+ * @param keepsPredictions whether few rows lie outside the ranges of a {@link KeyPrediction}. A
+ *     slice that keeps its ranges closes without a pass over its rows
  */
-record SliceClosing(TableDescriptor table, Map<Integer, SliceProfile> profiles, int presentSlice) {
+record SliceClosing(
+    TableDescriptor table,
+    Map<Integer, SliceProfile> profiles,
+    int presentSlice,
+    boolean keepsPredictions) {
   /** A reader of a slice without an index sorts this many rows in about a millisecond. */
   private static final long MAX_SORTED_ROW_COUNT = 2048;
 
@@ -37,27 +43,39 @@ record SliceClosing(TableDescriptor table, Map<Integer, SliceProfile> profiles, 
       newest--;
     }
     int closedEnd = isFull(newest) ? newest + 1 : newest;
+    int receivingSlice =
+        closedEnd > newest || slices.get(newest).isClosed() ? presentSlice : newest;
     boolean areKeysAscending = areKeysAscending(newest);
     LayoutChange.Fragment change = LayoutChange.Fragment.of(table);
     for (int slice = 0; slice < slices.size(); slice++) {
       SliceState state = getState(slice);
       SliceProfile profile = profiles.get(slice);
       if (!state.isClosed()) {
-        if (profile == null) {
-          state = SliceState.LISTED;
-        } else if (slice < closedEnd) {
+        boolean keepsRanges = keepsPredictions && state.hasBoundedKeys();
+        if (profile != null && slice < closedEnd) {
           state =
               new SliceState(
                   true,
                   profile.maxRowsPerParent() <= MAX_SORTED_ROW_COUNT,
-                  areKeysAscending ? profile.keyRanges() : state.keyRanges());
-        } else if (slice == newest) {
-          state = areKeysAscending ? SliceState.PROBED : state;
+                  areKeysAscending && !keepsRanges ? profile.keyRanges() : state.keyRanges());
+        } else if (slice == receivingSlice) {
+          state = areKeysAscending && !isCovering(state, profile) ? SliceState.PROBED : state;
+        } else if (profile == null && !state.hasBoundedKeys()) {
+          state = new SliceState(false, state.omitsOrderIndexes(), null);
         }
       }
       change = change.withSliceState(slices.get(slice).lowerBound(), state);
     }
     return change;
+  }
+
+  /** Returns whether {@code state} covers the keys of {@code profile}, and all higher ones. */
+  private static boolean isCovering(SliceState state, @Nullable SliceProfile profile) {
+    return state.keyRanges() != null
+        && !state.hasBoundedKeys()
+        && !state.omitsOrderIndexes()
+        && (profile == null
+            || state.coversKeysOf(new SliceState(false, false, profile.keyRanges())));
   }
 
   private SliceState getState(int slice) {

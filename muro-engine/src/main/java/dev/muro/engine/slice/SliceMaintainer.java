@@ -1,5 +1,7 @@
 package dev.muro.engine.slice;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteInProgressException;
@@ -19,12 +21,15 @@ import dev.muro.replica.GroupAdmin;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +43,9 @@ public final class SliceMaintainer {
 
   /** Below this size, a rewrite costs more than the directory entries and indexes that it saves. */
   private static final long MIN_CLOSED_BYTES = 8 << 20;
+
+  /** Rows that are this many times the size of their directory are not scanned to shrink it. */
+  private static final int MIN_SIZE_BY_DIRECTORY = 10;
 
   /** A smaller table is cached, scanned and deleted quickly without slices. */
   private static final long MIN_HISTORY_BYTES = 256 << 20;
@@ -62,6 +70,9 @@ public final class SliceMaintainer {
   /** By table identifier. Confined to the thread of {@link #maintainTables}. */
   private final Map<Integer, Observation> observations = new HashMap<>();
 
+  /** The tables whose closing has been postponed once. Confined like {@link #observations}. */
+  private final Set<Integer> postponedTableIds = new HashSet<>();
+
   public SliceMaintainer(
       NodeId self,
       EngineServices services,
@@ -77,6 +88,7 @@ public final class SliceMaintainer {
   public void maintainTables() {
     Catalog catalog = services.catalogStore().getCache().getCatalog();
     observations.keySet().retainAll(catalog.tables().keySet());
+    postponedTableIds.retainAll(catalog.tables().keySet());
     List<TableDescriptor> tables =
         catalog.tables().values().stream().filter(table -> isMaintained(catalog, table)).toList();
     if (tables.isEmpty()
@@ -130,7 +142,7 @@ public final class SliceMaintainer {
       }
     }
     if (isDueToClose(table)) {
-      var _ = startClosing(catalog, table, setsBounds);
+      var _ = startClosing(catalog, table, setsBounds, /* mayPostpone= */ true);
     }
   }
 
@@ -179,11 +191,11 @@ public final class SliceMaintainer {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "table \"%s\" has no slices".formatted(tableName));
     }
-    return startClosing(catalog, table, /* mergesEmptySlices= */ false);
+    return startClosing(catalog, table, /* mergesEmptySlices= */ false, /* mayPostpone= */ false);
   }
 
   private Optional<Long> startClosing(
-      Catalog catalog, TableDescriptor table, boolean mergesEmptySlices) {
+      Catalog catalog, TableDescriptor table, boolean mergesEmptySlices, boolean mayPostpone) {
     TableLayout layout = table.layout();
     if (!SliceProfile.canMeasure(table.columns().get(layout.sliceColumn()).type())) {
       throw new MuroException(
@@ -191,31 +203,52 @@ public final class SliceMaintainer {
           "closing slices needs a slice column of an integer, numeric, text, date or timestamp type");
     }
     int presentSlice = findPresentSlice(table);
-    Map<Integer, SliceProfile> profiles = new HashMap<>();
-    for (int slice = 0; slice < layout.slices().size(); slice++) {
-      SliceProfile profile =
-          layout.slices().get(slice).isClosed()
-              ? null
-              : SliceProfile.measureSlice(new BackgroundSql(services), catalog, table, slice);
-      if (profile != null) {
-        profiles.put(slice, profile);
-      }
-    }
+    BackgroundSql sql = new BackgroundSql(services);
+    List<Integer> filledSlices =
+        IntStream.range(0, layout.slices().size())
+            .filter(slice -> !layout.slices().get(slice).isClosed())
+            .filter(slice -> SliceProfile.hasRows(sql, catalog, table, slice))
+            .boxed()
+            .toList();
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
     LayoutChange.Fragment merge =
         MonthlySlices.mergeEmptySlices(
             unchanged,
             presentSlice,
-            slice -> !profiles.containsKey(slice) && !layout.slices().get(slice).isClosed());
-    // A change of bounds suspends the table's tails, so it is kept apart from the long closing
-    // pass.
+            slice -> !filledSlices.contains(slice) && !layout.slices().get(slice).isClosed());
+    // A change of bounds suspends the table's tails, so it does not wait for the profiles.
     if (mergesEmptySlices && !merge.equals(unchanged)) {
       return startChange(catalog, merge, "merge the empty slices of");
     }
+    boolean keepsPredictions = hasSmallDirectory(table);
+    // The closing of such slices can only add an index for parents with many rows. Its scans wait
+    // for the next attempt, since the caches are being loaded now.
+    if (mayPostpone
+        && keepsPredictions
+        && filledSlices.stream()
+            .filter(slice -> slice < presentSlice)
+            .allMatch(slice -> requireNonNull(layout.slices().get(slice).state()).hasBoundedKeys())
+        && postponedTableIds.add(table.id())) {
+      return Optional.empty();
+    }
+    Map<Integer, SliceProfile> profiles = new HashMap<>();
+    for (int slice : filledSlices) {
+      SliceProfile profile = SliceProfile.measureSlice(sql, catalog, table, slice);
+      if (profile != null) {
+        profiles.put(slice, profile);
+      }
+    }
     return startChange(
         catalog,
-        new SliceClosing(table, profiles, presentSlice).chooseStates(),
+        new SliceClosing(table, profiles, presentSlice, keepsPredictions).chooseStates(),
         "close the past slices of");
+  }
+
+  private boolean hasSmallDirectory(TableDescriptor table) {
+    List<Integer> narrowIds =
+        table.layout().slices().stream().map(slice -> slice.keySpaceIds().getFirst()).toList();
+    return estimateSize(List.of(table.id()))
+        <= Math.max(MIN_CLOSED_BYTES, estimateSize(narrowIds) / MIN_SIZE_BY_DIRECTORY);
   }
 
   private Optional<Long> startChange(Catalog catalog, LayoutChange change, String action) {

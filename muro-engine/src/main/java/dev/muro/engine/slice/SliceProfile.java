@@ -3,6 +3,7 @@ package dev.muro.engine.slice;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Partitioning;
 import dev.muro.catalog.Schemas;
@@ -48,8 +49,7 @@ record SliceProfile(long maxRowsPerParent, List<Span> keyRanges, @Nullable Objec
         clustered
             .columns()
             .subList(clustered.requiredEqualityColumns(), clustered.columns().size());
-    TableLayout layout = table.layout();
-    String sliceColumn = names.apply(layout.sliceColumn());
+    String sliceColumn = names.apply(table.layout().sliceColumn());
     StringBuilder outer = new StringBuilder("max(n), max(v)");
     StringBuilder inner = new StringBuilder("count(*) AS n, max(" + sliceColumn + ") AS v");
     for (int column : ownColumns) {
@@ -60,6 +60,38 @@ record SliceProfile(long maxRowsPerParent, List<Span> keyRanges, @Nullable Objec
         inner.append(", min(%s) AS a%d, max(%1$s) AS b%2$d".formatted(names.apply(column), column));
       }
     }
+    String parentColumns =
+        clustered.columns().stream()
+            .limit(clustered.requiredEqualityColumns())
+            .map(names::apply)
+            .collect(Collectors.joining(", "));
+    return parseRow(
+        requireNonNull(
+            querySlice(
+                sql,
+                catalog,
+                table,
+                slice,
+                "SELECT " + outer + " FROM (SELECT " + inner,
+                (parentColumns.isEmpty() ? "" : " GROUP BY " + parentColumns) + ") parents")));
+  }
+
+  /** Returns whether a slice has any row. Blocks. */
+  static boolean hasRows(BackgroundSql sql, Catalog catalog, TableDescriptor table, int slice) {
+    return querySlice(sql, catalog, table, slice, "SELECT 1", " LIMIT 1") != null;
+  }
+
+  /** Puts the clauses that select a slice's rows between two texts, and returns the first row. */
+  private static @Nullable Object @Nullable [] querySlice(
+      BackgroundSql sql,
+      Catalog catalog,
+      TableDescriptor table,
+      int slice,
+      String prefix,
+      String suffix) {
+    TableLayout layout = table.layout();
+    ColumnDescriptor column = table.columns().get(layout.sliceColumn());
+    String sliceColumn = Identifiers.quoteIfNeeded(column.name());
     List<String> conditions = new ArrayList<>(List.of("true"));
     List<@Nullable Object> bounds = new ArrayList<>();
     for (int bound = Math.max(1, slice);
@@ -73,24 +105,16 @@ record SliceProfile(long maxRowsPerParent, List<Span> keyRanges, @Nullable Objec
       bounds.addAll(KeyCodec.decode(value));
       conditions.add(sliceColumn + (bound == slice ? " >= $" : " < $") + bounds.size());
     }
-    String parentColumns =
-        clustered.columns().stream()
-            .limit(clustered.requiredEqualityColumns())
-            .map(names::apply)
-            .collect(Collectors.joining(", "));
     String query =
-        "SELECT %s FROM (SELECT %s FROM %s.%s WHERE %s%s) parents"
+        "%s FROM %s.%s WHERE %s%s"
             .formatted(
-                outer,
-                inner,
+                prefix,
                 Identifiers.quoteIfNeeded(Schemas.getSchema(catalog, table.name())),
                 Identifiers.quoteIfNeeded(Schemas.splitName(catalog, table.name()).name()),
                 String.join(" AND ", conditions),
-                parentColumns.isEmpty() ? "" : " GROUP BY " + parentColumns);
-    SqlType type = table.columns().get(layout.sliceColumn()).type().toBaseType().withoutModifiers();
-    return parseRow(
-        requireNonNull(
-            sql.readFirstRow(query, Collections.nCopies(bounds.size(), type), bounds.toArray())));
+                suffix);
+    SqlType type = column.type().toBaseType().withoutModifiers();
+    return sql.readFirstRow(query, Collections.nCopies(bounds.size(), type), bounds.toArray());
   }
 
   private static @Nullable SliceProfile parseRow(@Nullable Object[] row) {

@@ -72,13 +72,18 @@ class SlicePolicyTest {
     Map<Integer, SliceProfile> random =
         Map.of(0, first, 1, crowded, 2, createProfile(0, 19, 5, "2020-03-04"));
 
-    assertThat(new SliceClosing(createTable(3), ascending, 3).chooseStates().sliceStates().values())
+    assertThat(
+            new SliceClosing(createTable(3), ascending, 3, true)
+                .chooseStates()
+                .sliceStates()
+                .values())
         .containsExactly(
             new SliceState(true, true, first.keyRanges()),
             new SliceState(true, false, crowded.keyRanges()),
             SliceState.PROBED,
             SliceState.LISTED);
-    assertThat(new SliceClosing(createTable(3), random, 3).chooseStates().sliceStates().values())
+    assertThat(
+            new SliceClosing(createTable(3), random, 3, true).chooseStates().sliceStates().values())
         .containsExactly(
             new SliceState(true, true, null),
             new SliceState(true, false, null),

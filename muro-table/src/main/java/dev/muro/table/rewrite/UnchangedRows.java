@@ -15,11 +15,11 @@ import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.RowCodec;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,25 +30,27 @@ import org.jspecify.annotations.Nullable;
  * nothing later. That snapshot must follow all commits of earlier catalog versions.
  */
 public final class UnchangedRows {
-  private static final int PAGE_ROWS = 16_384;
+  /** Of all slices together, so that a call's duration does not depend on their number. */
+  private static final int MAX_ROW_COUNT = 16_384;
+
+  private static final int MIN_PAGE_ROW_COUNT = 64;
   private static final int PAGE_BYTES = 2 << 20;
 
   private final TableBackfill backfill;
   private final TableDescriptor table;
   private final TableDescriptor form;
 
-  /** The slices of the pass, newest first, since the newest are likeliest to have work. */
-  private final List<Integer> slices = new ArrayList<>();
+  private final List<Integer> slices;
 
   UnchangedRows(TableBackfill backfill, SliceRange range) {
     this.backfill = backfill;
     table = backfill.table();
     form = requireNonNull(table.shadow()).table();
-    for (int slice = table.layout().slices().size() - 1; slice >= 0; slice--) {
-      if (range.containsSlice(slice)) {
-        slices.add(slice);
-      }
-    }
+    slices =
+        IntStream.range(0, table.layout().slices().size())
+            .filter(range::containsSlice)
+            .boxed()
+            .toList();
   }
 
   /** Returns the keys that {@link #findPrefix} reads for {@code suffixes}. */
@@ -67,22 +69,25 @@ public final class UnchangedRows {
 
   /** Reads a page of each slice, and returns the prefix of {@code suffixes} that can be skipped. */
   public Prefix findPrefix(KvReader snapshot, Span suffixes) {
+    int pageRowCount = Math.max(MIN_PAGE_ROW_COUNT, MAX_ROW_COUNT / Math.max(1, slices.size()));
+    int pageBytes = (int) ((long) PAGE_BYTES * pageRowCount / MAX_ROW_COUNT);
+    List<ReadRequest> scans =
+        listSpans(suffixes).stream()
+            .<ReadRequest>map(
+                keys ->
+                    new ReadRequest.Scan(
+                        keys, false, pageRowCount, pageBytes, ReadRequest.Scan.BULK))
+            .toList();
+    List<ReadResult> pages = Futures.await(snapshot.read(scans));
     Prefix prefix = new Prefix(suffixes.end(), false);
-    for (int slice : slices) {
-      Span keys =
-          StorageKeys.createSpan(
-              table.layout().getKeySpaceId(slice, 0), new Span(suffixes.start(), prefix.end()));
-      if (keys.isEmpty()) {
-        break;
-      }
-      ReadRequest scan =
-          new ReadRequest.Scan(keys, false, PAGE_ROWS, PAGE_BYTES, ReadRequest.Scan.BULK);
-      ReadResult page = Futures.await(snapshot.read(List.of(scan))).getFirst();
-      Bytes changed = findChangedRow(slice, page.rows());
-      if (changed != null) {
-        prefix = new Prefix(changed, true);
-      } else if (page.resumeSpan() != null) {
-        prefix = new Prefix(StorageKeys.getSuffix(page.resumeSpan().start()), false);
+    for (int index = 0; index < pages.size(); index++) {
+      ReadResult page = pages.get(index);
+      Bytes changed = findChangedRow(slices.get(index), page.rows());
+      Span unread = page.resumeSpan();
+      Bytes end =
+          changed != null || unread == null ? changed : StorageKeys.getSuffix(unread.start());
+      if (end != null && end.compareTo(prefix.end()) < 0) {
+        prefix = new Prefix(end, changed != null);
       }
     }
     return prefix;

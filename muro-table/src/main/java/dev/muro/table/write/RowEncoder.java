@@ -116,9 +116,9 @@ public final class RowEncoder {
     Map<Bytes, Bytes> entries = new LinkedHashMap<>();
     for (@Nullable Object[] row : rows) {
       for (int group = layout.isSliced() ? 0 : 1; group < layout.columnGroups().size(); group++) {
-        List<Integer> columns = layout.columnGroups().get(group);
-        if (group == 0 || columns.stream().anyMatch(column -> row[column] != null)) {
-          entries.put(createPartKey(layout, row, group), encodeColumns(row, columns));
+        Bytes value = encodePart(layout, row, group);
+        if (value != null) {
+          entries.put(createPartKey(layout, row, group), value);
         }
       }
       if (needsDirectoryEntry(table, row)) {
@@ -127,6 +127,14 @@ public final class RowEncoder {
       }
     }
     return entries;
+  }
+
+  /** Returns the value of {@code row} in a column group, or null if it has no entry there. */
+  static @Nullable Bytes encodePart(TableLayout layout, @Nullable Object[] row, int group) {
+    List<Integer> columns = layout.columnGroups().get(group);
+    return group == 0 || columns.stream().anyMatch(column -> row[column] != null)
+        ? encodeColumns(row, columns)
+        : null;
   }
 
   /**

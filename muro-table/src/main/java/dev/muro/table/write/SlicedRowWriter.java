@@ -1,6 +1,9 @@
 package dev.muro.table.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.SliceLocator;
+import dev.muro.catalog.SliceState;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -11,6 +14,7 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +34,9 @@ record SlicedRowWriter(
     KvTransaction transaction,
     TableReader reader,
     ViolationFactory violations) {
-  /** Beyond this, a round of reads costs less than conditions, which a commit cannot pack. */
-  private static final int MAX_CONDITION_COUNT = 128;
+  /** Where a new row is stored, and whether its claim is a directory entry. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Placement(@Nullable Object[] row, Bytes suffix, int slice, boolean needsEntry) {}
 
   /** Returns whether {@link #insertRows} can leave the claims to the commit. */
   static boolean canDeferClaims(TableDescriptor table, DeferredChecks deferredChecks) {
@@ -54,54 +59,76 @@ record SlicedRowWriter(
       var _ = collectDistinctKeys(rows);
     }
     TableLayout layout = table.layout();
-    List<Bytes> otherClaims = new ArrayList<>();
-    List<Bytes> ownClaims = new ArrayList<>(rows.size());
+    // A generated key is random, and new in every slice.
+    boolean hasOtherClaims = SliceLocator.usesDirectory(table) && !table.hasGeneratedKey();
+    Map<Integer, List<Integer>> overlapsBySlice = new HashMap<>();
+    List<Bytes> otherClaims = new ArrayList<>(rows.size());
+    List<Placement> placements = new ArrayList<>(rows.size());
     for (@Nullable Object[] row : rows) {
       Bytes suffix = IndexKeys.getSuffix(row);
       SliceLocator locator = new SliceLocator(table, suffix);
       int ownSlice = layout.findSlice(row);
       boolean needsEntry = locator.needsEntry(ownSlice);
-      ownClaims.add(
-          needsEntry
-              ? IndexKeys.getStorageKey(row)
-              : StorageKeys.createKey(layout.getKeySpaceId(ownSlice, 0), suffix));
-      // A generated key is random, and new in every slice.
-      if (!locator.usesDirectory() || table.hasGeneratedKey()) {
+      placements.add(new Placement(row, suffix, ownSlice, needsEntry));
+      if (!hasOtherClaims) {
         continue;
       }
       if (!needsEntry) {
         otherClaims.add(IndexKeys.getStorageKey(row));
       }
-      for (int slice : locator.listProbedSlices()) {
-        if (slice != ownSlice) {
+      for (int slice :
+          needsEntry
+              ? locator.listProbedSlices()
+              : overlapsBySlice.computeIfAbsent(ownSlice, this::listOverlappingSlices)) {
+        if (locator.isCoveredBy(slice)) {
           otherClaims.add(StorageKeys.createKey(layout.getKeySpaceId(slice, 0), suffix));
         }
       }
     }
     requireAbsent(otherClaims);
-    for (int index = 0; index < rows.size(); index++) {
-      writeRow(rows.subList(index, index + 1), ownClaims.get(index));
-    }
+    placements.forEach(this::writeRow);
   }
 
-  private void writeRow(List<@Nullable Object[]> row, Bytes claim) {
-    boolean isGroupZero = true;
-    for (Map.Entry<Bytes, Bytes> part : RowEncoder.encodeParts(table, row).entrySet()) {
-      if (part.getKey().equals(claim)) {
-        transaction.putIfAbsent(claim, part.getValue());
-      } else if (isGroupZero) {
-        transaction.putAbsent(part.getKey(), part.getValue());
-      } else {
-        transaction.put(part.getKey(), part.getValue());
+  /** Returns the other slices that cover some key of {@code slice}. */
+  private List<Integer> listOverlappingSlices(int slice) {
+    List<TableLayout.Slice> slices = table.layout().slices();
+    SliceState own = requireNonNull(slices.get(slice).state());
+    List<Integer> others = new ArrayList<>(0);
+    for (int other = 0; other < slices.size(); other++) {
+      if (other != slice && own.sharesKeysWith(requireNonNull(slices.get(other).state()))) {
+        others.add(other);
       }
-      isGroupZero = false;
+    }
+    return others;
+  }
+
+  private void writeRow(Placement placement) {
+    TableLayout layout = table.layout();
+    for (int group = 0; group < layout.columnGroups().size(); group++) {
+      Bytes value = RowEncoder.encodePart(layout, placement.row(), group);
+      if (value == null) {
+        continue;
+      }
+      Bytes key =
+          StorageKeys.createKey(layout.getKeySpaceId(placement.slice(), group), placement.suffix());
+      if (group > 0) {
+        transaction.put(key, value);
+      } else if (placement.needsEntry()) {
+        transaction.putAbsent(key, value);
+      } else {
+        transaction.putIfAbsent(key, value);
+      }
+    }
+    if (placement.needsEntry()) {
+      KeyValue entry = RowEncoder.encodeEntry(table, table.getClusteredIndex(), placement.row());
+      transaction.putIfAbsent(entry.key(), entry.value());
     }
   }
 
   private void requireAbsent(List<Bytes> claims) {
     List<ReadRequest> reads = new ArrayList<>(0);
     for (Bytes claim : claims) {
-      if (claims.size() > MAX_CONDITION_COUNT || !transaction.requireAbsent(claim)) {
+      if (!transaction.requireAbsent(claim)) {
         reads.add(new ReadRequest.Get(claim));
       }
     }

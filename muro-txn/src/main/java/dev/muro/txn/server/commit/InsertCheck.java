@@ -5,6 +5,7 @@ import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderLog;
 import java.util.BitSet;
@@ -21,12 +22,20 @@ import org.jspecify.annotations.Nullable;
  * @param writes the checked writes, with every key that was found absent marked as an insert
  * @param presentKey the key of an insert that exists, or null
  */
-record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
+public record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
   /** A seek costs about as much as this many lookups that Bloom filters answer. */
   private static final int LOOKUPS_PER_SEEK = 8;
 
   /** The values of a batch are all loaded at once, and each can have 4 MiB. */
   private static final int MAX_BATCH_KEY_COUNT = 8;
+
+  /** Returns one of the distinct, locked {@code keys} that exists, or null. */
+  public static @Nullable Bytes findPresentKey(
+      GroupContext group, LeaderLog log, List<Bytes> keys) {
+    List<Write> inserts =
+        keys.stream().sorted().map(key -> new Write(key, Bytes.EMPTY, Write.Kind.INSERT)).toList();
+    return checkInserts(group, log, PackedWrites.pack(inserts)).presentKey();
+  }
 
   static InsertCheck checkInserts(GroupContext group, LeaderLog log, PackedWrites writes) {
     BitSet absent = new BitSet(writes.size());

@@ -25,6 +25,7 @@ import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderGate;
 import dev.muro.txn.server.LeaderLog;
 import dev.muro.txn.server.commit.CommitRows;
+import dev.muro.txn.server.commit.InsertCheck;
 import dev.muro.txn.server.commit.PrepareChains;
 import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.state.SortedWrites;
@@ -54,6 +55,9 @@ public final class LatestReader {
 
   /** The gateway could not count these values toward the limit on a log entry. */
   private static final int MAX_TRANSFORMED_BYTES = 256 << 10;
+
+  /** A load's further keys that must be absent are checked in key order, a run at a time. */
+  private static final int MAX_ORDERED_CONDITION_COUNT = 128;
 
   private final GroupContext group;
   private final LeaderGate gate;
@@ -131,7 +135,15 @@ public final class LatestReader {
    */
   public @Nullable Condition applyConditions(CommitPart part, List<Write> writes, CommitRows rows) {
     long transformedBytes = 0;
+    int conditionIndex = 0;
+    List<Bytes> absentKeys = new ArrayList<>(0);
     for (Condition condition : part.conditions()) {
+      if (conditionIndex++ >= MAX_ORDERED_CONDITION_COUNT
+          && !condition.present()
+          && writes instanceof PackedWrites) {
+        absentKeys.add(condition.key());
+        continue;
+      }
       Bytes value = rows.readRow(condition.key()).value();
       if ((value != null) != condition.present()) {
         return condition;
@@ -155,7 +167,9 @@ public final class LatestReader {
             .set(0, new Write(condition.key(), result));
       }
     }
-    return null;
+    Bytes presentKey =
+        absentKeys.isEmpty() ? null : InsertCheck.findPresentKey(group, log, absentKeys);
+    return presentKey == null ? null : new Condition(presentKey, false, null);
   }
 
   /**
