@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import dev.muro.common.SiteId;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * What the analytic queries gain from copies in their own sites, as the planner predicts it.
@@ -51,7 +52,8 @@ public record CopyGains(Map<SiteId, Map<Integer, Double>> scoresPerByte) {
                         .merge(id, factor * score, Double::sum)));
   }
 
-  boolean isRead(int keySpaceId) {
-    return scoresPerByte.values().stream().anyMatch(scores -> scores.containsKey(keySpaceId));
+  boolean isRead(IntPredicate keySpaces) {
+    return scoresPerByte.values().stream()
+        .anyMatch(scores -> scores.keySet().stream().anyMatch(keySpaces::test));
   }
 }

@@ -40,6 +40,9 @@ public final class Families {
   private final Set<Integer> secondaryColumnGroupIds;
   private final Map<Integer, Double> maxCommitSecondsByKeySpace = new HashMap<>();
 
+  /** The table of each key space that is part of a unit; see {@link #getUnitId}. */
+  private final Map<Integer, Integer> unitIdsByKeySpace = new HashMap<>();
+
   /** The first key space that only an open transaction can have allocated. */
   private final int nextKeySpaceId;
 
@@ -130,13 +133,56 @@ public final class Families {
         slice.keySpaceIds().stream().skip(1).forEach(secondaryColumnGroupIds::add);
       }
     }
-    return new Families(
-        catalog.listFamilies(),
-        constraints,
-        SpanSets.normalize(rewrittenSpans),
-        secondaryColumnGroupIds,
-        catalog.nextKeySpaceId(),
-        uncommittedPlacements);
+    Families families =
+        new Families(
+            catalog.listFamilies(),
+            constraints,
+            SpanSets.normalize(rewrittenSpans),
+            secondaryColumnGroupIds,
+            catalog.nextKeySpaceId(),
+            uncommittedPlacements);
+    catalog.tables().values().forEach(families::addUnit);
+    return families;
+  }
+
+  private void addUnit(TableDescriptor table) {
+    if (!table.layout().hasWholeSlices() || table.suffixDepth() == 1) {
+      return;
+    }
+    Family family = getFamily(table.id());
+    table.layout().slices().stream()
+        .flatMap(slice -> slice.listKeySpaces().stream())
+        .filter(
+            id ->
+                !isSecondaryColumnGroup(id) && containsKeySpace(id) && getFamily(id).equals(family))
+        .forEach(id -> unitIdsByKeySpace.put(id, table.id()));
+  }
+
+  /**
+   * Returns the key space that stands for all those that must stay in one group with {@code
+   * keySpaceId}. A parent's tail spans the first column group and the local indexes of all slices.
+   */
+  int getUnitId(int keySpaceId) {
+    return unitIdsByKeySpace.getOrDefault(keySpaceId, keySpaceId);
+  }
+
+  /**
+   * Like {@link #cutByKeySpace(List)}, with the spans of each unit under its {@link #getUnitId}.
+   */
+  Map<Integer, List<Span>> cutByUnit(List<Span> spans) {
+    Map<Integer, List<Span>> result = new TreeMap<>();
+    cutByKeySpace(spans)
+        .forEach(
+            (id, parts) ->
+                result.computeIfAbsent(getUnitId(id), _ -> new ArrayList<>()).addAll(parts));
+    return result;
+  }
+
+  /** Sums {@code bytesByKeySpace} by {@link #getUnitId}. */
+  Map<Integer, Long> sumByUnit(Map<Integer, Long> bytesByKeySpace) {
+    Map<Integer, Long> result = new TreeMap<>();
+    bytesByKeySpace.forEach((id, bytes) -> result.merge(getUnitId(id), bytes, Long::sum));
+    return result;
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.workload.KeyAccess;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -23,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Finds the {@link MoveOption}s of one group. Those that divide it by key space separate hot
- * columns and new slices from documents and history.
+ * columns from documents and history. A key space here stands for its {@linkplain
+ * Families#getUnitId unit}.
  */
 final class GroupOptions {
   /** A key space below this share of the group's bytes is not worth leaving behind. */
@@ -38,12 +38,14 @@ final class GroupOptions {
   private final Placement current;
   private final GroupDemand demand;
   private final double currentScore;
+  private final Map<Integer, Long> bytesByUnit;
 
   GroupOptions(ClusterState cluster, PlacementSearch search, GroupWorkload group) {
     this.cluster = cluster;
     this.search = search;
     this.group = group;
     GroupState state = group.state();
+    this.bytesByUnit = cluster.families().sumByUnit(state.bytesByKeySpace());
     this.current = state.assignment().toPlacement(cluster.topology());
     Traffic traffic = group.traffic().isSignificant() ? group.traffic() : Traffic.NONE;
     this.demand =
@@ -103,7 +105,7 @@ final class GroupOptions {
     Traffic queried =
         Traffic.of(
             group.observations().stream()
-                .filter(observation -> cluster.copyGains().isRead(observation.getKeySpaceId()))
+                .filter(observation -> isRead(getUnitId(observation)))
                 .toList());
     if (2 * queried.getCommitsPerSecond() >= demand.traffic().getCommitsPerSecond()) {
       return demand;
@@ -127,7 +129,7 @@ final class GroupOptions {
     if (isDivisible() && !current.copies().containsAll(demand.copyGains().keySet())) {
       Set<Integer> unread =
           Stream.concat(listLargeKeySpaces().stream(), listWrittenKeySpaces().stream())
-              .filter(id -> !cluster.copyGains().isRead(id))
+              .filter(id -> !isRead(id))
               .collect(Collectors.toSet());
       if (!unread.isEmpty() && whole.target().leader().equals(current.leader())) {
         parts.add(evaluatePart(unread, false));
@@ -167,7 +169,7 @@ final class GroupOptions {
     Map<Integer, SiteId> homesByKeySpace = new TreeMap<>();
     group.observations().stream()
         .filter(observation -> cluster.families().containsKeySpace(observation.getKeySpaceId()))
-        .collect(Collectors.groupingBy(Observation::getKeySpaceId))
+        .collect(Collectors.groupingBy(this::getUnitId))
         .forEach(
             (id, observations) -> {
               GroupWorkload part = GroupWorkload.of(group.state(), observations);
@@ -185,7 +187,7 @@ final class GroupOptions {
             idsBySite.computeIfAbsent(site, _ -> new TreeSet<>()).add(id);
           }
         });
-    Set<Integer> allIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    Set<Integer> allIds = cluster.families().cutByUnit(group.state().spans()).keySet();
     return idsBySite.values().stream().filter(ids -> !ids.containsAll(allIds)).toList();
   }
 
@@ -210,13 +212,13 @@ final class GroupOptions {
         .observations()
         .forEach(
             observation ->
-                rates.merge(observation.getKeySpaceId(), observation.ratePerSecond(), Double::sum));
+                rates.merge(getUnitId(observation), observation.ratePerSecond(), Double::sum));
     List<Integer> hottestFirst = new ArrayList<>(isDivisible() ? listLargeKeySpaces() : List.of());
     // Without traffic, the smallest goes first.
     hottestFirst.sort(
         Comparator.comparingDouble(id -> sumBytes(Set.of(id)) / (1 + rates.getOrDefault(id, 0.0))));
     List<Set<Integer>> sets = new ArrayList<>();
-    long totalBytes = sumBytes(group.state().bytesByKeySpace().keySet());
+    long totalBytes = sumBytes(bytesByUnit.keySet());
     for (int hotCount = 0; hotCount < hottestFirst.size(); hotCount++) {
       Set<Integer> cold = Set.copyOf(hottestFirst.subList(hotCount, hottestFirst.size()));
       long hotBytes = totalBytes - sumBytes(cold);
@@ -241,10 +243,10 @@ final class GroupOptions {
 
   /** Returns the key spaces with sampled writes, except that of a family's root. */
   private Set<Integer> listWrittenKeySpaces() {
-    Set<Integer> keySpaceIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    Set<Integer> keySpaceIds = cluster.families().cutByUnit(group.state().spans()).keySet();
     return group.observations().stream()
         .filter(observation -> observation.access().kind() == KeyAccess.Kind.WRITE)
-        .map(Observation::getKeySpaceId)
+        .map(this::getUnitId)
         .filter(
             id ->
                 keySpaceIds.contains(id)
@@ -261,7 +263,7 @@ final class GroupOptions {
    * moves.
    */
   private List<Integer> listLargeKeySpaces() {
-    Set<Integer> keySpaceIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    Set<Integer> keySpaceIds = cluster.families().cutByUnit(group.state().spans()).keySet();
     double minBytes = MIN_REMAINING_SHARE * sumBytes(keySpaceIds);
     return keySpaceIds.stream()
         .filter(id -> sumBytes(Set.of(id)) > minBytes)
@@ -276,7 +278,7 @@ final class GroupOptions {
    */
   private MoveOption evaluatePart(Set<Integer> remainingKeySpaces, boolean placesRemainder) {
     Predicate<Observation> remains =
-        observation -> remainingKeySpaces.contains(observation.getKeySpaceId());
+        observation -> remainingKeySpaces.contains(getUnitId(observation));
     List<Observation> observations =
         group.traffic().isSignificant() ? group.observations() : List.of();
     Map<Boolean, Set<Observation.Request>> requests =
@@ -290,9 +292,11 @@ final class GroupOptions {
     Function<Predicate<Observation>, Traffic> select =
         filter -> Traffic.of(observations.stream().filter(filter).toList());
     Map<Integer, Long> movedBytes = new TreeMap<>(group.state().bytesByKeySpace());
-    movedBytes.keySet().removeAll(remainingKeySpaces);
+    movedBytes
+        .keySet()
+        .removeIf(id -> remainingKeySpaces.contains(cluster.families().getUnitId(id)));
     Map<Integer, Long> remainingBytes = new TreeMap<>(group.state().bytesByKeySpace());
-    remainingBytes.keySet().retainAll(remainingKeySpaces);
+    remainingBytes.keySet().removeAll(movedBytes.keySet());
 
     GroupDemand moved =
         createDemand(
@@ -326,15 +330,14 @@ final class GroupOptions {
             : search.keepSignificantGain(
                 currentScore - score,
                 addsQueryCopy ? search.computeScore(current, moved) : currentScore);
-    return new MoveOption(
-        target, listSpans(remainingKeySpaces), sumBytes(movedBytes.keySet()), gain);
+    return new MoveOption(target, listSpans(remainingKeySpaces), moved.sizeBytes(), gain);
   }
 
   private GroupDemand createDemand(
       Traffic traffic, Map<Integer, Long> bytesByKeySpace, List<Span> spans) {
     return new GroupDemand(
         traffic,
-        sumBytes(bytesByKeySpace.keySet()),
+        bytesByKeySpace.values().stream().mapToLong(Long::longValue).sum(),
         cluster.copyGains().computeGains(bytesByKeySpace),
         cluster.families().getMaxCommitSeconds(spans));
   }
@@ -344,15 +347,22 @@ final class GroupOptions {
         - search.computeAmortizedPrice(current, option.target(), option.movedBytes());
   }
 
-  private List<Span> listSpans(Set<Integer> keySpaceIds) {
-    return SpanSets.intersect(
-        group.state().spans(),
-        SpanSets.normalize(keySpaceIds.stream().map(StorageKeys::createSpan).toList()));
+  private int getUnitId(Observation observation) {
+    return cluster.families().getUnitId(observation.getKeySpaceId());
   }
 
-  private long sumBytes(Set<Integer> keySpaceIds) {
-    return keySpaceIds.stream()
-        .mapToLong(id -> group.state().bytesByKeySpace().getOrDefault(id, 0L))
-        .sum();
+  /** Returns whether analytic queries read some key space of a unit. */
+  private boolean isRead(int unitId) {
+    return cluster.copyGains().isRead(id -> cluster.families().getUnitId(id) == unitId);
+  }
+
+  private List<Span> listSpans(Set<Integer> unitIds) {
+    Map<Integer, List<Span>> spansByUnit = cluster.families().cutByUnit(group.state().spans());
+    spansByUnit.keySet().retainAll(unitIds);
+    return SpanSets.normalize(spansByUnit.values().stream().flatMap(List::stream).toList());
+  }
+
+  private long sumBytes(Set<Integer> unitIds) {
+    return unitIds.stream().mapToLong(id -> bytesByUnit.getOrDefault(id, 0L)).sum();
   }
 }

@@ -149,10 +149,11 @@ final class SizePlanner {
         limits.computeLimitBytes(group, findRanges(group, minPartBytes, false).isEmpty());
     boolean exceedsLimit = group.sizeBytes() > limitBytes;
     Families families = round.cluster.families();
-    Map<Integer, List<Span>> keySpaces = families.cutByKeySpace(group.spans());
+    Map<Integer, List<Span>> keySpaces = families.cutByUnit(group.spans());
+    Map<Integer, Long> bytesByUnit = families.sumByUnit(group.bytesByKeySpace());
     Set<Integer> usedIds =
         workload.observations().stream()
-            .map(Observation::getKeySpaceId)
+            .map(observation -> families.getUnitId(observation.getKeySpaceId()))
             .collect(Collectors.toSet());
     List<Integer> columnIds =
         keySpaces.keySet().stream().filter(families::isSecondaryColumnGroup).toList();
@@ -167,10 +168,7 @@ final class SizePlanner {
     }
     keySpaces
         .keySet()
-        .removeIf(
-            id ->
-                usedIds.contains(id)
-                    || group.bytesByKeySpace().getOrDefault(id, 0L) < minPartBytes);
+        .removeIf(id -> usedIds.contains(id) || bytesByUnit.getOrDefault(id, 0L) < minPartBytes);
     return workload.traffic().isSignificant() && !keySpaces.isEmpty()
         ? List.of(keySpaces.values().stream().flatMap(List::stream).toList())
         : findRanges(group, limitBytes / 2, true);

@@ -95,8 +95,7 @@ final class KeyPrediction {
   /** Saturates far from the present, where a month's keys then have an empty range. */
   private static long toMicros(LocalDateTime time) {
     long maxSeconds = Long.MAX_VALUE / 4_000_000;
-    return Math.clamp(time.toEpochSecond(ZoneOffset.UTC), -maxSeconds, maxSeconds)
-            * 1_000_000
+    return Math.clamp(time.toEpochSecond(ZoneOffset.UTC), -maxSeconds, maxSeconds) * 1_000_000
         + time.get(ChronoField.MICRO_OF_SECOND);
   }
 
