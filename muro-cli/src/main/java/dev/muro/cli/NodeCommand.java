@@ -7,6 +7,7 @@ import dev.muro.cli.warmup.CodeWarmUp;
 import dev.muro.common.CompilerDeferral;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
+import dev.muro.common.resource.WarmUpState;
 import dev.muro.server.AsyncLogStream;
 import dev.muro.server.DataDirectory;
 import dev.muro.server.MuroNode;
@@ -28,8 +29,13 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Run one node in the foreground, until SIGTERM or Ctrl-C.")
 final class NodeCommand implements Callable<Integer> {
 
-  /** Clients that send more end the warm-up: it would delay them, and they warm the code too. */
+  /**
+   * Clients that have no other node end the warm-up with more: it would delay them, and they warm
+   * the code too.
+   */
   private static final long MAX_WARM_UP_STATEMENT_COUNT = 200;
+
+  private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(100);
 
   @Mixin HelpOption help = new HelpOption();
 
@@ -70,8 +76,8 @@ final class NodeCommand implements Callable<Integer> {
     if (warmUpLimit.isPositive()) {
       // Once the node serves, 'muro cluster start' waits until this directory is deleted.
       Files.createDirectories(warmUpDirectory);
+      node.getWarmUpState().beginCompiling();
     }
-    node.setWarmingUp(warmUpLimit.isPositive());
     node.start();
     deferral.close();
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
@@ -92,13 +98,29 @@ final class NodeCommand implements Callable<Integer> {
     MemoryPages.populatePages();
 
     if (warmUpLimit.isPositive()) {
-      new CodeWarmUp(warmUpLimit, () -> node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
-          .runWorkload(warmUpDirectory);
+      warmUpNode(node, warmUpLimit, warmUpDirectory);
       ClusterDirectory.deleteRecursively(warmUpDirectory);
-      node.setWarmingUp(false);
     }
     Thread.currentThread().join();
     return ExitCode.OK;
+  }
+
+  private static void warmUpNode(MuroNode node, Duration maxCompileTime, Path directory)
+      throws InterruptedException {
+    WarmUpState state = node.getWarmUpState();
+    boolean hasWarmPeer = node.hasWarmPeer();
+    if (!hasWarmPeer) {
+      state.removeSessionLimit();
+    }
+    new CodeWarmUp(
+            maxCompileTime,
+            () -> !hasWarmPeer && node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
+        .runWorkload(directory);
+    state.endCompiling();
+    while (state.isCold()) {
+      Thread.sleep(WARM_UP_POLL_INTERVAL);
+    }
+    LoggerFactory.getLogger(NodeCommand.class).info("the node is warm");
   }
 
   private void storeJoinedConfig(NodeConfig original, NodeConfig joined) throws IOException {

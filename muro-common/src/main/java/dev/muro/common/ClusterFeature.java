@@ -15,7 +15,9 @@ public enum ClusterFeature {
   TAILS(10, "reads of a parent's first rows from its tail"),
   EXTENDED_SEEKS(10, "the seeks and lookup joins that protocol version 10 adds to plans"),
   EVALUATED_WRITES(10, "log entries with evaluated rows"),
-  COMMAND_BATCHES(10, "log entries with several commands");
+  COMMAND_BATCHES(10, "log entries with several commands"),
+  STANDBY_MIRRORS(10, "mirrors of a follower"),
+  WARM_UP_STATUS(10, "the warm-up in a node's status");
 
   private final int protocolVersion;
   private final String description;

@@ -151,6 +151,8 @@ final class ConnectionHandler {
       if (code != PROTOCOL_VERSION_3_0 || !parameters.protocolOptions().isEmpty()) {
         writer.writeProtocolVersion(PROTOCOL_VERSION_3_0, parameters.protocolOptions());
       }
+      // Before the password exchange, which costs the most.
+      registry.checkWarmUpLimit();
       return Optional.of(
           new Login(
               parameters,

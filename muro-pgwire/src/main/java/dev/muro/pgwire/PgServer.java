@@ -26,7 +26,7 @@ public final class PgServer implements AutoCloseable {
     SessionServices services =
         new SessionServices(engine, new StatementCache(engine), config.clock(), timer, controls);
     timer.setRemoveOnCancelPolicy(true);
-    registry = new SessionRegistry(config.maxConnections(), random);
+    registry = new SessionRegistry(config.maxConnections(), controls.warmUp(), random);
     ConnectionHandler handler = new ConnectionHandler(config, services, registry, random);
     listener =
         new SocketListener(

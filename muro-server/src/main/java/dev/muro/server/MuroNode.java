@@ -12,6 +12,7 @@ import dev.muro.common.NodeInfo;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
+import dev.muro.common.resource.WarmUpState;
 import dev.muro.engine.SqlEngine;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
@@ -49,6 +50,7 @@ import dev.muro.server.membership.RunningNode;
 import dev.muro.server.recovery.RecoveryService;
 import dev.muro.server.scrub.ScrubJob;
 import dev.muro.server.status.StatusOperations;
+import dev.muro.server.status.StatusService;
 import dev.muro.server.tls.CertificateMonitor;
 import dev.muro.server.tls.ServerCredentials;
 import dev.muro.storage.rocks.RocksStore;
@@ -127,7 +129,8 @@ public final class MuroNode implements AutoCloseable {
   private final @Nullable Consumer<Throwable> scratchErrorListener;
 
   private @Nullable PrometheusMetrics nodeMetrics;
-  private volatile boolean isWarmingUp;
+  private @Nullable StatusService statusService;
+  private final WarmUpState warmUp = new WarmUpState();
 
   private MuroNode(
       NodeConfig config,
@@ -197,9 +200,13 @@ public final class MuroNode implements AutoCloseable {
     LOG.info("node {} accepts clients on {}:{}", config.name(), config.host(), config.sqlPort());
   }
 
-  /** While {@code isWarmingUp}, the node serves but does not report ready. */
-  public void setWarmingUp(boolean isWarmingUp) {
-    this.isWarmingUp = isWarmingUp;
+  public WarmUpState getWarmUpState() {
+    return warmUp;
+  }
+
+  /** Returns whether a warm node answers this started one. Blocking. */
+  public boolean hasWarmPeer() {
+    return Objects.requireNonNull(statusService).hasWarmPeer();
   }
 
   /** Returns the number of statements that the started node has executed. */
@@ -331,7 +338,7 @@ public final class MuroNode implements AutoCloseable {
                 base.listener(), new PeerGrid(topology, nodeId), config.resolveOwnAddress()));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
     ResourceControls controls =
-        ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
+        ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime, warmUp);
     metrics.registerGauges(controls);
     metrics.registerStoreGauges(store, directory.root());
     certificates.forEach(metrics::registerCertificate);
@@ -369,6 +376,7 @@ public final class MuroNode implements AutoCloseable {
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
     nodeLoop = loop;
+    statusService = data.status();
     client = data.client();
     base.recovery().attachReplicas(data.replicas(), loop);
     gate.closePorts();
@@ -435,7 +443,7 @@ public final class MuroNode implements AutoCloseable {
             background,
             data.status(),
             server::getSessionCount,
-            () -> isWarmingUp,
+            warmUp,
             metrics,
             new ConsoleHandler(
                 sql.admin(),

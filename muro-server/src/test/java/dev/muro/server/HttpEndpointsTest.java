@@ -3,11 +3,14 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.common.resource.WarmUpState;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -56,6 +59,34 @@ class HttpEndpointsTest extends ClusterTestBase {
 
   @Test
   @Order(3)
+  void coldNodeIsNotReadyAndLimitsItsSessions() throws Exception {
+    WarmUpState state = cluster.getNode(1).getWarmUpState();
+    String coldNodes = "SELECT count(*) FROM muro.nodes WHERE NOT warm";
+    List<Connection> sessions = new ArrayList<>();
+    state.beginCompiling();
+    assertThat(cluster.getNode(1).hasWarmPeer()).isTrue();
+    assertThatThrownBy(() -> fetchPage(1, "/ready")).hasMessageContaining("code: 503");
+    awaitRow(coldNodes + " HAVING count(*) = 1");
+    while (sessions.size() < 16) {
+      sessions.add(cluster.connect(1));
+    }
+    assertThatThrownBy(() -> cluster.connect(1))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("57P03"));
+
+    state.endCompiling();
+    awaitRow(coldNodes + " HAVING count(*) = 0");
+
+    assertThat(fetchPage(1, "/ready")).isEqualTo("ready\n");
+    sessions.add(cluster.connect(1));
+    for (Connection session : sessions) {
+      assertThat(TestCluster.executeSql(session, "SELECT 1")).containsExactly("1");
+      session.close();
+    }
+  }
+
+  @Test
+  @Order(4)
   void isolatedNodeIsHealthyButNotReady() throws Exception {
     assertThat(fetchPage(3, "/ready")).isEqualTo("ready\n");
     IntStream.range(0, 3).forEach(cluster::stopNode);

@@ -126,7 +126,8 @@ final class SyntheticAdminService implements AdminService {
             NodeHealth.HEALTHY,
             1 << 29,
             0,
-            List.of());
+            List.of(),
+            false);
     return new SiteReport(
         List.of(new SiteReport.Node(node, status, isHot ? 0.7 : 0.1, load.computeSummary())),
         load,

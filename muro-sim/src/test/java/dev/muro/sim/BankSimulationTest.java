@@ -152,6 +152,18 @@ class BankSimulationTest {
             }
           });
     }
+    // A peak starts standby mirrors, which failovers and leader moves then promote.
+    for (int count = 0; count < 150; count++) {
+      int account = count / 50 * BankWorkload.ACCOUNT_COUNT / 3;
+      fixture.cluster.schedule(
+          count * RUN_TIME.toNanos() / 150,
+          () -> {
+            NodeId leader = fixture.findLeader(account);
+            if (fixture.cluster.isRunning(leader)) {
+              StandbyMirrorTest.simulatePeak(fixture.cluster, leader, account);
+            }
+          });
+    }
 
     runBank(
         fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitSettling(fixture));

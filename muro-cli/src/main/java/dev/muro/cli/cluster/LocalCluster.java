@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -123,13 +124,16 @@ public final class LocalCluster {
       }
     }
     for (Node node : processes.keySet()) {
-      Path warmUpDirectory = new DataDirectory(Path.of(node.dataDirectory())).getWarmUpDirectory();
       // A client's first statements would end the warm-up. One that is late is no failure.
-      var _ =
-          problem.isEmpty()
-              && waitForNode(node, processes, deadline, () -> !Files.exists(warmUpDirectory));
+      var _ = problem.isEmpty() && waitForNode(node, processes, deadline, () -> isWarm(node));
     }
     return problem;
+  }
+
+  /** Returns whether the local {@code node}, which answers SQL, has ended its warm-up. */
+  static boolean isWarm(Node node) {
+    Path dataDirectory = Path.of(Objects.requireNonNull(node.dataDirectory()));
+    return !Files.exists(new DataDirectory(dataDirectory).getWarmUpDirectory());
   }
 
   private InterruptedIOException createTimeout(Node node, String problem) throws IOException {

@@ -1,5 +1,6 @@
 package dev.muro.cli.cluster;
 
+import dev.muro.common.resource.WarmUpState;
 import dev.muro.net.operator.OperatorKey;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.PasswordVerifier;
@@ -85,7 +86,9 @@ public final class SqlProbe {
       statement.execute("SELECT count(*) FROM muro.moves");
       return Optional.empty();
     } catch (SQLException e) {
-      return Optional.of(String.valueOf(e.getMessage()));
+      // That node serves its first sessions.
+      return Optional.of(String.valueOf(e.getMessage()))
+          .filter(message -> !message.contains(WarmUpState.SESSION_REFUSAL));
     }
   }
 }

@@ -13,15 +13,22 @@ public record ResourceControls(
     MemoryLedger memory,
     AdmissionQueue admission,
     AdmissionQueue readAdmission,
-    BackgroundBudget background) {
+    BackgroundBudget background,
+    WarmUpState warmUp) {
   public static ResourceControls create(
       Metrics metrics, MemoryLedger memory, LongSupplier monotonicNanos) {
+    return create(metrics, memory, monotonicNanos, new WarmUpState());
+  }
+
+  public static ResourceControls create(
+      Metrics metrics, MemoryLedger memory, LongSupplier monotonicNanos, WarmUpState warmUp) {
     return new ResourceControls(
         metrics,
         memory,
         new AdmissionQueue(monotonicNanos, metrics),
         new AdmissionQueue(monotonicNanos, metrics),
-        new BackgroundBudget(monotonicNanos));
+        new BackgroundBudget(monotonicNanos),
+        warmUp);
   }
 
   /** Returns controls that record nothing and refuse nothing. */

@@ -2,6 +2,7 @@ package dev.muro.server.http;
 
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
+import dev.muro.common.resource.WarmUpState;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
 import dev.muro.raft.NodeHealth;
@@ -18,7 +19,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -32,7 +32,7 @@ public final class HttpEndpoints implements AutoCloseable {
   private final StatusService statusService;
 
   private final IntSupplier sessionCount;
-  private final BooleanSupplier isWarmingUp;
+  private final WarmUpState warmUp;
   private final PrometheusMetrics metrics;
   private final Function<HttpRequest, HttpResponse> console;
 
@@ -42,14 +42,14 @@ public final class HttpEndpoints implements AutoCloseable {
       Executor executor,
       StatusService statusService,
       IntSupplier sessionCount,
-      BooleanSupplier isWarmingUp,
+      WarmUpState warmUp,
       PrometheusMetrics metrics,
       Function<HttpRequest, HttpResponse> console)
       throws IOException {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
-    this.isWarmingUp = isWarmingUp;
+    this.warmUp = warmUp;
     this.metrics = metrics;
     this.console = console;
     listener = new HttpListener(port, executor, this::handleRequest);
@@ -117,9 +117,10 @@ public final class HttpEndpoints implements AutoCloseable {
     } else if (statusService.isDraining()) {
       return HttpResponse.ofText(
           HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
-    } else if (isWarmingUp.getAsBoolean()) {
+    } else if (warmUp.isCold()) {
       return HttpResponse.ofText(
-          HttpURLConnection.HTTP_UNAVAILABLE, "this node is warming up its code\n");
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "this node " + warmUp.getPhase().getDescription() + "\n");
     } else {
       return createResponse(status.map(_ -> "ready\n"));
     }

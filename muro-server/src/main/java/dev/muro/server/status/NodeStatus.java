@@ -1,5 +1,6 @@
 package dev.muro.server.status;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.DiskSpace;
 import dev.muro.net.LinkStatistics;
 import dev.muro.raft.NodeHealth;
@@ -17,6 +18,7 @@ import java.util.List;
  * @param replicationLagEntries the most entries that a voter of a group led here has not stored
  * @param applyLagEntries the most entries that a local replica has stored and not applied
  * @param links empty unless they were requested
+ * @param isCold see {@link dev.muro.common.resource.WarmUpState}
  */
 public record NodeStatus(
     int replicaCount,
@@ -32,4 +34,5 @@ public record NodeStatus(
     NodeHealth health,
     long heapUsedBytes,
     long cpuNanos,
-    List<LinkStatistics> links) {}
+    List<LinkStatistics> links,
+    @AddedField boolean isCold) {}

@@ -50,7 +50,8 @@ final class NodeViews {
         .addColumn("heap_used_bytes", INT8, readStatus(NodeStatus::heapUsedBytes))
         .addColumn("cpu_seconds", FLOAT8, readStatus(s -> s.cpuNanos() / 1e9))
         .addColumn("member_state", TEXT, row -> row.memberState().name().toLowerCase(Locale.ROOT))
-        .addColumn("health", TEXT, readStatus(s -> s.health().name().toLowerCase(Locale.ROOT)));
+        .addColumn("health", TEXT, readStatus(s -> s.health().name().toLowerCase(Locale.ROOT)))
+        .addColumn("warm", BOOLEAN, readStatus(s -> !s.isCold()));
   }
 
   private static Function<ClusterOverview.Node, @Nullable Object> readStatus(

@@ -2,12 +2,15 @@ package dev.muro.server.status;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
+import dev.muro.common.Futures;
 import dev.muro.common.IdlePolling;
 import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.WarmUpState;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -19,15 +22,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Asks nodes for their {@link NodeStatus}, and answers for this one. Thread-safe. */
 public final class StatusService {
   public static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final int MAX_SAMPLED_PEER_COUNT = 16;
+
+  /** The first connections of a node with cold code can outlast a request's timeout. */
+  private static final int MAX_SAMPLE_ATTEMPT_COUNT = 3;
+
   private final NodeId self;
   private final ClusterTopology topology;
   private final Transport transport;
   private final ReplicaManager replicas;
+  private final WarmUpState warmUp;
   private final Rpc<StatusRequest, NodeStatus> rpc;
 
   record StatusRequest(boolean includesLinks) {}
@@ -42,6 +52,7 @@ public final class StatusService {
     this.self = environment.nodeId();
     this.transport = transport;
     this.replicas = replicas;
+    warmUp = environment.controls().warmUp();
     rpc =
         new Rpc<>(
             environment,
@@ -66,6 +77,25 @@ public final class StatusService {
   public CompletableFuture<Optional<NodeStatus>> fetchStatus(NodeId node, boolean includesLinks) {
     return rpc.call(node, new StatusRequest(includesLinks), TrafficClass.QUERY, TIMEOUT_NANOS)
         .handle((status, _) -> Optional.ofNullable(status));
+  }
+
+  /** Returns whether a sample of the other nodes has one that answers and is warm. Blocking. */
+  public boolean hasWarmPeer() {
+    List<NodeId> peers = topology.getNodeIds().stream().filter(node -> !node.equals(self)).toList();
+    int stride = Math.ceilDiv(peers.size(), MAX_SAMPLED_PEER_COUNT);
+    for (int attempt = 0; attempt < MAX_SAMPLE_ATTEMPT_COUNT; attempt++) {
+      List<CompletableFuture<Optional<NodeStatus>>> calls =
+          IntStream.range(0, peers.size())
+              .filter(index -> index % stride == 0)
+              .mapToObj(index -> fetchStatus(peers.get(index), /* includesLinks= */ false))
+              .toList();
+      if (Futures.await(Futures.collectAll(calls)).stream()
+          .flatMap(Optional::stream)
+          .anyMatch(status -> !status.isCold())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Confined to the node loop. */
@@ -93,7 +123,8 @@ public final class StatusService {
         replicas.getHealth(),
         runtime.totalMemory() - runtime.freeMemory(),
         IdlePolling.readWorkNanos(),
-        includesLinks ? transport.getLinkStatistics() : List.of());
+        includesLinks ? transport.getLinkStatistics() : List.of(),
+        warmUp.isCold() && topology.isActive(ClusterFeature.WARM_UP_STATUS));
   }
 
   private int countReachableGroups(List<GroupRoute> routes) {

@@ -295,6 +295,7 @@ public sealed interface Request {
    *
    * @param misses the reads whose results the mirror lacks
    * @param load the store keys whose first chunk it asks for, or null
+   * @param isStandby whether a follower may feed the mirror
    */
   record PollMirror(
       GroupId group,
@@ -302,7 +303,8 @@ public sealed interface Request {
       long receivedCount,
       List<ReadRequest> misses,
       @Nullable Span load,
-      @AddedField @Nullable TailShape loadedTailShape)
+      @AddedField @Nullable TailShape loadedTailShape,
+      @AddedField boolean isStandby)
       implements Request {}
 
   /** A busy leader tells the follower that would succeed it what to cache. */
@@ -425,4 +427,7 @@ public sealed interface Request {
 
   /** A leader lacks memory, and asks the gateway of {@code holder} to end it if it is idle. */
   record ReclaimLocks(TransactionId holder) implements Request {}
+
+  /** A busy group's leader or standby tells another node of its site what a mirror should cache. */
+  record LoadStandbyMirror(CacheLoadRequest load) implements Request {}
 }

@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.common.resource.Event;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.replica.GroupDescriptor;
@@ -11,6 +12,9 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.server.mirror.FollowerMirrorSource;
+import dev.muro.txn.server.mirror.MirrorFeeds;
 import dev.muro.txn.server.read.FollowerSnapshots;
 import dev.muro.txn.server.read.LocalCopy;
 import dev.muro.txn.server.read.RowPrefetcher;
@@ -25,11 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The transaction service of one replica: it applies the log and dispatches requests by role. */
 public final class GroupServer implements ReplicaStateMachine {
+  /** A follower that keeps up has a proof of its age after each tick and one round trip. */
+  private static final long MAX_CURRENT_AGE_NANOS = 1500 * Timeouts.MILLISECOND;
+
   private final GroupContext group;
   private final LocalCopy copy;
   private final RowPrefetcher prefetcher;
   private final FollowerSnapshots followerSnapshots;
   private final Consumer<GroupServer> closeListener;
+
+  /** Empty while this replica leads. */
+  private final MirrorFeeds standbyMirrors;
+
   private @Nullable Leader leader;
   private boolean wakeScheduled;
 
@@ -43,6 +54,24 @@ public final class GroupServer implements ReplicaStateMachine {
     this.closeListener = closeListener;
     copy = new LocalCopy(group);
     followerSnapshots = new FollowerSnapshots(group, copy);
+    standbyMirrors =
+        new MirrorFeeds(
+            group.node(),
+            group.replica().getStore(),
+            group.directReads().getCacheLoads(),
+            new FollowerMirrorSource(group.replica()),
+            () -> {});
+  }
+
+  MirrorFeeds getStandbyMirrors() {
+    return standbyMirrors;
+  }
+
+  /** Returns whether this replica follows a leader, and may lack more than its last writes. */
+  boolean isBehind() {
+    return leader == null
+        && group.replica().getLeaderHint() != null
+        && !copy.isWithinStaleness(Long.MAX_VALUE, MAX_CURRENT_AGE_NANOS);
   }
 
   public GroupContext getContext() {
@@ -197,6 +226,8 @@ public final class GroupServer implements ReplicaStateMachine {
 
     if (leader != null) {
       leader.recordApplied(index, batch);
+    } else {
+      standbyMirrors.recordBatch(batch);
     }
   }
 
@@ -226,6 +257,7 @@ public final class GroupServer implements ReplicaStateMachine {
     copy.getLeaseHolder().dropLease();
     Leader started = new Leader(group, copy, term, this::scheduleWake);
     leader = started;
+    started.getMirrors().adoptFeeds(standbyMirrors);
     group.node().getControls().metrics().countEvent(Event.ELECTIONS_WON);
     group.node().execute(started::runTick);
   }
@@ -242,6 +274,10 @@ public final class GroupServer implements ReplicaStateMachine {
 
   @Override
   public void onDescriptorChanged(GroupDescriptor previous, GroupDescriptor current) {
+    if (!SpanSets.subtract(current.spans(), previous.spans()).isEmpty()) {
+      // The gained keys may have been split off and written since they were mirrored.
+      standbyMirrors.clearCaches();
+    }
     scheduleWake();
   }
 
@@ -296,6 +332,7 @@ public final class GroupServer implements ReplicaStateMachine {
   @Override
   public void close() {
     copy.discard();
+    standbyMirrors.close();
     onLeadershipLost();
     closeListener.accept(this);
   }

@@ -6,6 +6,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.resource.Event;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
 import dev.muro.storage.Store;
 import dev.muro.storage.cache.CacheChunk;
 import dev.muro.storage.cache.RowCache;
@@ -54,6 +55,10 @@ public final class Mirror implements CacheTarget {
   private final GroupId groupId;
   private final NodeId source;
   private final long id;
+
+  /** Whether it has started before its source led the group. */
+  private final boolean isStandby;
+
   private final Store store;
   private final DirectReads permits;
   private final PendingKeys pendingKeys = new PendingKeys();
@@ -78,12 +83,14 @@ public final class Mirror implements CacheTarget {
       GroupId groupId,
       NodeId source,
       long id,
+      boolean isStandby,
       Store store,
       DirectReads permits) {
     this.node = node;
     this.groupId = groupId;
     this.source = source;
     this.id = id;
+    this.isStandby = isStandby;
     this.store = store;
     this.permits = permits;
     cache = store.createRemoteCache();
@@ -133,6 +140,10 @@ public final class Mirror implements CacheTarget {
 
   @Override
   public @Nullable GroupDescriptor findGroup(Bytes userKey) {
+    GroupRoute route = isStandby ? node.getLayout().findGroup(groupId) : null;
+    if (scope == null && route != null) {
+      return route.descriptor();
+    }
     return scope == null ? null : scope.descriptor();
   }
 
@@ -168,6 +179,10 @@ public final class Mirror implements CacheTarget {
     return source;
   }
 
+  boolean isStandby() {
+    return isStandby;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -196,7 +211,13 @@ public final class Mirror implements CacheTarget {
     node.sendRequest(
         source,
         new Request.PollMirror(
-            groupId, id, receivedCount, reads, load, load == null ? null : unsentTailShape),
+            groupId,
+            id,
+            receivedCount,
+            reads,
+            load,
+            load == null ? null : unsentTailShape,
+            isStandby),
         response -> {
           if (!isClosed && response instanceof Response.Mirrored(MirrorBatch batch)) {
             receivedCount++;

@@ -41,10 +41,11 @@ final class MirrorFeed {
   private final NodeServices node;
   private final MissReader missReader;
   private final CacheLoads loads;
-  private final boolean isUnderReadLease;
-  private final Consumer<MirrorFeed> dueListener;
 
-  private List<MirrorBatch.PendingWrite> addedWrites;
+  private boolean isUnderReadLease;
+  private boolean isStandby;
+  private Consumer<MirrorFeed> dueListener;
+  private List<MirrorBatch.PendingWrite> addedWrites = new ArrayList<>();
   private List<KeyValue> versions = new ArrayList<>();
   private List<Long> removedWriteIds = new ArrayList<>();
   private long versionBytes;
@@ -86,9 +87,21 @@ final class MirrorFeed {
     this.missReader = new MissReader(store.getMemoryReader());
     this.loads = loads;
     this.dueListener = dueListener;
+    followSource(source);
+  }
+
+  /** Continues a standby's feed under its leadership. */
+  void changeSource(MirrorSource source, Consumer<MirrorFeed> newDueListener) {
+    dueListener = newDueListener;
+    followSource(source);
+    scheduleBatch(0);
+  }
+
+  private void followSource(MirrorSource source) {
     PendingWrites pending = source.getPendingWrites();
-    isUnderReadLease = pending == null;
-    addedWrites = new ArrayList<>(pending == null ? List.of() : pending.listWrites());
+    isStandby = source.findStandbyDescriptor() != null;
+    isUnderReadLease = pending == null && !isStandby;
+    addedWrites.addAll(pending == null ? List.of() : pending.listWrites());
   }
 
   /** Holds {@code poll} until a batch is due. Returns false if it is out of sequence. */
@@ -147,6 +160,8 @@ final class MirrorFeed {
       versionBytes += version.key().length() + version.value().length();
       if (versionBytes > MAX_VERSION_BYTES) {
         clearCache();
+      } else if (isStandby && versionBytes > MAX_VERSION_BYTES / 16) {
+        scheduleBatch(0);
       }
     }
   }
@@ -194,8 +209,14 @@ final class MirrorFeed {
     return heldReply == null && node.getMonotonicNanos() - pollNanos > 2 * Timeouts.ATTEMPT_NANOS;
   }
 
-  /** Answers the held poll, with a lease unless {@code terms} is null. */
-  void sendBatch(DirectReadPermit.@Nullable Terms terms) {
+  /**
+   * Answers the held poll, with a lease unless {@code terms} is null.
+   *
+   * @param standbyDescriptor set if the source is a standby, which sends chunks without a lease
+   */
+  void sendBatch(
+      DirectReadPermit.@Nullable Terms terms, @Nullable GroupDescriptor standbyDescriptor) {
+    GroupDescriptor descriptor = terms == null ? standbyDescriptor : terms.descriptor();
     MirrorBatch.Scope scope = null;
     MirrorBatch.Lease lease = null;
     if (terms != null) {
@@ -222,7 +243,7 @@ final class MirrorFeed {
             scope,
             lease,
             terms == null ? List.of() : missReader.readEntries(misses, terms.descriptor()),
-            terms == null ? null : takeLoad(terms.descriptor()));
+            descriptor == null ? null : takeLoad(descriptor));
     lastBatchGrantedLease = lease != null;
     unacknowledgedIndex = unsentIndex;
     unsentIndex = NONE;

@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 public final class MirrorFeeds implements PendingWrites.Listener {
 
   /** Each feed adds a few percent to the CPU time of a write. */
-  private static final int MAX_FEED_COUNT = 4;
+  public static final int MAX_FEED_COUNT = 4;
 
   /** Otherwise one node would serve a large site's reads of a reference table. */
   private static final int MAX_FEED_COUNT_WITHOUT_WRITES = 64;
@@ -78,6 +78,16 @@ public final class MirrorFeeds implements PendingWrites.Listener {
     } else if (!feed.hasLease()) {
       shortenReservation();
     }
+  }
+
+  /**
+   * Takes over the feeds of {@code standby}, whose follower has just become this leader. Their
+   * mirrors keep their rows, and get a lease with the next batch.
+   */
+  public void adoptFeeds(MirrorFeeds standby) {
+    standby.feedsByMirrorId.values().forEach(feed -> feed.changeSource(source, this::sendBatch));
+    feedsByMirrorId.putAll(standby.feedsByMirrorId);
+    standby.feedsByMirrorId.clear();
   }
 
   public void removeFeed(long mirrorId) {
@@ -184,7 +194,7 @@ public final class MirrorFeeds implements PendingWrites.Listener {
         terms != null
             && node.getMonotonicNanos() >= quietUntilNanos
             && source.reserveLease(Math.max(findLastExpiryNanos(), feed.getRequestedExpiryNanos()));
-    feed.sendBatch(isGranted ? terms : null);
+    feed.sendBatch(isGranted ? terms : null, source.findStandbyDescriptor());
   }
 
   private long findLastExpiryNanos() {

@@ -5,6 +5,7 @@ import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
 import dev.muro.storage.Store;
 import dev.muro.txn.api.CachePolicy;
+import dev.muro.txn.protocol.CacheLoadRequest;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.read.DirectReads;
@@ -16,13 +17,19 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/** Starts a {@link Mirror} of each neighbor's group that this node reads often, while it pays. */
+/**
+ * Starts a {@link Mirror} of each neighbor's group that this node reads often, while it pays, and
+ * of each busy group that a neighbor would take over.
+ */
 public final class Mirrors {
 
   /** Long enough for a cache to fill. A mirror that does not pay then stays closed as long. */
   private static final long REVIEW_INTERVAL_NANOS = 60_000 * Timeouts.MILLISECOND;
 
   private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  /** A standby mirror ends this long after its leader's last report of a peak. */
+  private static final long STANDBY_NANOS = 30_000 * Timeouts.MILLISECOND;
 
   /** A mirror that did not pay starts again at this multiple of the rate that it had. */
   private static final double SURGE_FACTOR = 8;
@@ -41,6 +48,9 @@ public final class Mirrors {
   private static final class Subscription {
     final Mirror mirror;
     long reviewNanos;
+
+    /** Until then, the mirror needs no leader in this site. */
+    long standbyEndNanos = Long.MIN_VALUE;
 
     /** When a closed mirror may be replaced. */
     long retryNanos;
@@ -68,11 +78,53 @@ public final class Mirrors {
     callCounts.computeIfAbsent(groupId, _ -> new LongAdder()).increment();
   }
 
+  /** Loads a mirror of the replica at {@code source} before this node's clients need it. */
+  public void loadForStandby(NodeId source, CacheLoadRequest request) {
+    GroupRoute route = node.getLayout().locateKey(request.key());
+    NodeId holder = SiteReads.findHolderInSite(node, route);
+    // The reads of a warm node's own clients start the mirror of a leader.
+    boolean isUseful =
+        holder == null || (source.equals(route.leader()) && node.getControls().warmUp().isCold());
+    if (!isUseful || commitsInSite(route)) {
+      return;
+    }
+    Subscription subscription = subscriptions.get(route.getGroupId());
+    if (subscription == null) {
+      subscription = startMirror(route.getGroupId(), source, /* isStandby= */ true);
+    }
+    if (!subscription.mirror.isClosed() && subscription.mirror.getSource().equals(source)) {
+      subscription.standbyEndNanos = node.getMonotonicNanos() + STANDBY_NANOS;
+      // Its savings so far say nothing about those after a failover.
+      subscription.reviewNanos = node.getMonotonicNanos() + REVIEW_INTERVAL_NANOS;
+      var _ = subscription.mirror.takeSavingRatio();
+      permits.getCacheLoads().raiseStandbyWeight(subscription.mirror, request);
+    }
+  }
+
+  private Subscription startMirror(GroupId groupId, NodeId source, boolean isStandby) {
+    Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, isStandby, store, permits);
+    Subscription subscription = new Subscription(mirror, node.getMonotonicNanos());
+    subscriptions.put(groupId, subscription);
+    mirror.sendPoll();
+    return subscription;
+  }
+
+  private boolean hasValidSource(GroupId groupId, Subscription subscription) {
+    NodeId source = findSource(groupId);
+    if (source == null) {
+      return node.getMonotonicNanos() < subscription.standbyEndNanos;
+    }
+    // The feed of a standby mirror cannot pass a read lease on.
+    GroupRoute route = node.getLayout().findGroup(groupId);
+    return source.equals(subscription.mirror.getSource())
+        && (!subscription.mirror.isStandby() || (route != null && source.equals(route.leader())));
+  }
+
   public void runTick() {
     long nowNanos = node.getMonotonicNanos();
     subscriptions.forEach(
         (groupId, subscription) -> {
-          if (!subscription.mirror.getSource().equals(findSource(groupId))) {
+          if (!hasValidSource(groupId, subscription)) {
             subscription.mirror.close();
           }
         });
@@ -101,9 +153,7 @@ public final class Mirrors {
           if (count.sum() >= computeMinCallCount(groupId)
               && (previous == null || count.sum() >= previous.surgeCallCount)
               && source != null) {
-            Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, store, permits);
-            subscriptions.put(groupId, new Subscription(mirror, nowNanos));
-            mirror.sendPoll();
+            startMirror(groupId, source, /* isStandby= */ false);
           }
         });
     callCounts.clear();
@@ -124,9 +174,12 @@ public final class Mirrors {
       return null;
     }
     NodeId holder = SiteReads.findHolderInSite(node, route);
+    return commitsInSite(route) || node.getSelf().equals(holder) ? null : holder;
+  }
+
+  /** A commit that needs no other site would have to wait for the mirror. */
+  private boolean commitsInSite(GroupRoute route) {
     List<NodeId> voters = route.descriptor().voters();
-    // A commit that needs no other site would have to wait for the mirror.
-    boolean commitsInSite = 2 * voters.stream().filter(node::isInSameSite).count() > voters.size();
-    return commitsInSite || node.getSelf().equals(holder) ? null : holder;
+    return 2 * voters.stream().filter(node::isInSameSite).count() > voters.size();
   }
 }

@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
-import dev.muro.common.StandbyRule;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.BackgroundClass;
 import dev.muro.replica.GroupDescriptor;
@@ -15,7 +14,6 @@ import dev.muro.storage.cache.ReadSampler;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.protocol.CacheLoadRequest;
-import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.GroupServer;
@@ -27,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,15 +95,6 @@ public final class CacheLoads {
    */
   private static final double DISPLACEMENT_RATIO = 2;
 
-  /** A failover is rare, so a standby prefers its own reads at a similar rate. */
-  private static final double MIN_STANDBY_FACTOR = 0.25;
-
-  /** A standby cannot serve a peak from its store, so it then prefers the leader's reads. */
-  private static final double MAX_STANDBY_FACTOR = 4;
-
-  /** The rate of a leader's reads at which that factor is 1. Their misses would take 0.18 cores. */
-  private static final double NEUTRAL_LEADER_READS_PER_SECOND = 12_000;
-
   private static final int SAMPLES_PER_STANDBY_REPORT = 64;
 
   /** An eviction frees the limit divided by this, and loads leave twice that for writes. */
@@ -120,6 +108,9 @@ public final class CacheLoads {
 
   private static final long RETRY_DELAY_NANOS = 3_000 * Timeouts.MILLISECOND;
 
+  /** The limit follows the heap's size, and a span must not be loaded again with each change. */
+  private static final long RELOAD_DELAY_NANOS = 30_000 * Timeouts.MILLISECOND;
+
   private static final long TICKS_PER_TAIL_CLEANUP =
       60_000 * Timeouts.MILLISECOND / Timeouts.TICK_NANOS;
 
@@ -128,6 +119,7 @@ public final class CacheLoads {
   private final int readsPerSample;
   private final Map<GroupId, GroupServer> servers;
   private final @Nullable CacheTarget localTarget;
+  private final StandbyReports standbyReports;
 
   private final Map<CacheTarget, ResidencyCandidates> candidatesByTarget = new LinkedHashMap<>();
 
@@ -137,6 +129,9 @@ public final class CacheLoads {
   private double recentLeaderWeight;
 
   private long tickCount;
+
+  /** When the next chunk of a large span is overdue. */
+  private long loadingEndNanos = Long.MIN_VALUE;
 
   private final class LocalTarget implements CacheTarget {
     @Override
@@ -168,6 +163,7 @@ public final class CacheLoads {
     this.store = store;
     this.readsPerSample = readsPerSample;
     this.servers = servers;
+    standbyReports = new StandbyReports(node);
     localTarget = store.getRowCache() == null ? null : new LocalTarget();
     if (localTarget != null) {
       addTarget(localTarget);
@@ -244,21 +240,34 @@ public final class CacheLoads {
         });
   }
 
-  public void loadForStandby(CacheLoadRequest request) {
+  /** Handles the report of {@code leader} to this follower. */
+  public void loadForStandby(NodeId leader, CacheLoadRequest request) {
     // The foreign key checks of a load would make its followers scan and update the parent tables.
+    if (localTarget != null && !store.isLoading()) {
+      raiseStandbyWeight(localTarget, request);
+      standbyReports.forwardReport(leader, request);
+    }
+  }
+
+  /** Loads the span of {@code request} into {@code target} as if that had served its reads. */
+  public void raiseStandbyWeight(CacheTarget target, CacheLoadRequest request) {
     ResidencyCandidate candidate =
-        localTarget == null || store.isLoading()
-            ? null
-            : getCandidates(localTarget).findOrAddCandidate(request.key(), request.tailShape());
+        getCandidates(target).findOrAddCandidate(request.key(), request.tailShape());
     if (candidate != null) {
       candidate.standbyWeight = request.weight();
       candidate.recentStandbyWeight = request.weight() / RECENT_WEIGHT_FACTOR;
-      continueLoad(candidate.target);
+      continueLoad(target);
     }
+  }
+
+  /** Returns whether a large span is being loaded. */
+  public boolean isLoading() {
+    return node.getMonotonicNanos() < loadingEndNanos;
   }
 
   public void runTick() {
     tickCount++;
+    standbyReports.runTick();
     recentLeaderWeight *= RECENT_DECAY_PER_TICK;
     candidatesByTarget.forEach(
         (target, candidates) -> {
@@ -330,12 +339,12 @@ public final class CacheLoads {
       recentLeaderWeight += weight;
       if (++candidate.unreportedSampleCount >= SAMPLES_PER_STANDBY_REPORT) {
         candidate.unreportedSampleCount = 0;
-        notifyStandby(
+        standbyReports.reportWeight(
             route,
-            new CacheLoadRequest(
-                key,
-                limitToRecentReads(candidate, candidate.sampleWeight) * computeStandbyFactor(),
-                tailShape));
+            key,
+            tailShape,
+            limitToRecentReads(candidate, candidate.sampleWeight),
+            recentLeaderWeight * readsPerSample * Math.log(2) / RECENT_HALF_LIFE_SECONDS);
       }
     }
   }
@@ -348,15 +357,6 @@ public final class CacheLoads {
     return shape.sources().size() > 1 ? SCAN_WEIGHT : shape.rowCount();
   }
 
-  private double computeStandbyFactor() {
-    double readsPerSecond =
-        recentLeaderWeight * readsPerSample * Math.log(2) / RECENT_HALF_LIFE_SECONDS;
-    return Math.clamp(
-        Math.pow(readsPerSecond / NEUTRAL_LEADER_READS_PER_SECOND, 2),
-        MIN_STANDBY_FACTOR,
-        MAX_STANDBY_FACTOR);
-  }
-
   /** A store key is a section byte and the user key. */
   private static Bytes toUserKey(Bytes storeKey) {
     return storeKey.slice(1, storeKey.length());
@@ -364,20 +364,6 @@ public final class CacheLoads {
 
   private ResidencyCandidates getCandidates(CacheTarget target) {
     return Objects.requireNonNull(candidatesByTarget.get(target));
-  }
-
-  private void notifyStandby(GroupRoute route, CacheLoadRequest request) {
-
-    Map<NodeId, Long> roundTripNanos = new TreeMap<>();
-    for (NodeId voter : route.descriptor().voters()) {
-      if (!voter.equals(node.getSelf()) && node.isReachable(voter)) {
-        roundTripNanos.put(voter, node.getRoundTripNanos(voter));
-      }
-    }
-    NodeId standby = StandbyRule.chooseStandby(roundTripNanos);
-    if (standby != null) {
-      node.sendNotification(standby, new Request.LoadStandbyCache(request));
-    }
   }
 
   private void continueLoad(CacheTarget target) {
@@ -440,6 +426,9 @@ public final class CacheLoads {
         return false;
       }
       victim.get().evictBytes(computeEvictionBytes(cache));
+      if (maxWeightPerByte == Double.POSITIVE_INFINITY) {
+        victim.get().retryNanos = node.getMonotonicNanos() + RELOAD_DELAY_NANOS;
+      }
     }
     return true;
   }
@@ -472,6 +461,9 @@ public final class CacheLoads {
             return;
           }
           candidate.appendChunk(chunk);
+          if (chunk.remainingBytes() > MAX_CHUNK_BYTES) {
+            loadingEndNanos = node.getMonotonicNanos() + RETRY_DELAY_NANOS + Timeouts.ATTEMPT_NANOS;
+          }
           if (candidate.span.getRemainder().equals(remainder)) {
             candidate.retryNanos = node.getMonotonicNanos() + RETRY_DELAY_NANOS;
           } else {

@@ -1,0 +1,110 @@
+package dev.muro.txn.server.read;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.common.StandbyRule;
+import dev.muro.replica.GroupRoute;
+import dev.muro.storage.cache.TailShape;
+import dev.muro.txn.protocol.CacheLoadRequest;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.server.mirror.MirrorFeeds;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the weights of the spans that this node leads to the nodes that may serve them next: the
+ * follower that would succeed it, its predecessor, and at a peak the other nodes of their sites.
+ * Confined to the node loop. See journal/warm-nodes.md.
+ */
+final class StandbyReports {
+  /** A failover is rare, so a standby prefers its own reads at a similar rate. */
+  private static final double MIN_FACTOR = 0.25;
+
+  /** A standby cannot serve a peak from its store, so it then prefers the leader's reads. */
+  private static final double MAX_FACTOR = 4;
+
+  /** The rate of a leader's reads at which that factor is 1. Their misses would take 0.18 cores. */
+  private static final double NEUTRAL_READS_PER_SECOND = 12_000;
+
+  /** From this rate, the calls of a neighbor without a mirror would take 0.18 cores. */
+  private static final double MIN_MIRRORED_READS_PER_SECOND = 3000;
+
+  /** Outlasts a restart. After a longer outage, the predecessor's copy has been replaced. */
+  private static final long PREDECESSOR_NANOS = 300_000 * Timeouts.MILLISECOND;
+
+  /** The last leader that has reported a group's peak to this node. */
+  private record Predecessor(NodeId node, long expiryNanos) {}
+
+  private final NodeServices node;
+  private final Map<GroupId, Predecessor> predecessors = new HashMap<>();
+
+  StandbyReports(NodeServices node) {
+    this.node = node;
+  }
+
+  /**
+   * Reports the {@code weight} of the span around {@code key}.
+   *
+   * @param readsPerSecond the rate of all spans that this node leads
+   */
+  void reportWeight(
+      GroupRoute route,
+      Bytes key,
+      @Nullable TailShape tailShape,
+      double weight,
+      double readsPerSecond) {
+    double factor =
+        Math.clamp(Math.pow(readsPerSecond / NEUTRAL_READS_PER_SECOND, 2), MIN_FACTOR, MAX_FACTOR);
+    CacheLoadRequest load =
+        new CacheLoadRequest(
+            key,
+            weight * factor,
+            tailShape,
+            readsPerSecond >= MIN_MIRRORED_READS_PER_SECOND
+                && node.isActive(ClusterFeature.STANDBY_MIRRORS));
+    Map<NodeId, Long> roundTripNanos = new TreeMap<>();
+    for (NodeId voter : route.descriptor().voters()) {
+      if (!voter.equals(node.getSelf()) && node.isReachable(voter)) {
+        roundTripNanos.put(voter, node.getRoundTripNanos(voter));
+      }
+    }
+    NodeId standby = StandbyRule.chooseStandby(roundTripNanos);
+    Predecessor predecessor = predecessors.get(route.getGroupId());
+    for (NodeId voter : roundTripNanos.keySet()) {
+      if (voter.equals(standby) || (predecessor != null && voter.equals(predecessor.node()))) {
+        node.sendNotification(voter, new Request.LoadStandbyCache(load));
+      }
+    }
+    notifyNeighbors(load);
+  }
+
+  /** Handles the report {@code load} that {@code leader} has sent to this follower. */
+  void forwardReport(NodeId leader, CacheLoadRequest load) {
+    if (load.isPeak()) {
+      predecessors.put(
+          node.getLayout().locateKey(load.key()).getGroupId(),
+          new Predecessor(leader, node.getMonotonicNanos() + PREDECESSOR_NANOS));
+      notifyNeighbors(load);
+    }
+  }
+
+  private void notifyNeighbors(CacheLoadRequest load) {
+    if (load.isPeak()) {
+      node.listNodes().stream()
+          .filter(other -> node.isInSameSite(other) && !other.equals(node.getSelf()))
+          .filter(node::isReachable)
+          .limit(MirrorFeeds.MAX_FEED_COUNT)
+          .forEach(other -> node.sendNotification(other, new Request.LoadStandbyMirror(load)));
+    }
+  }
+
+  void runTick() {
+    predecessors.values().removeIf(each -> node.getMonotonicNanos() >= each.expiryNanos());
+  }
+}
