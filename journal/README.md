@@ -50,6 +50,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Rows that several sites use: leases by key, and spikes by price](shared-rows.md)
 - [Predicting a site's capacity, and measuring each move](capacity-planning.md)
 - [Ending the migration storm, and pricing the size of a group](disk-balancing.md)
+- [Keeping the allocator and the audits away from a peak](quiet-peak.md)
 - [Audits and schema changes that took over 20 s](slow-audits-and-rewrites.md)
 - [Keeping a settled layout still](steady-layouts.md)
 - [Spreading the followers](follower-sites.md)

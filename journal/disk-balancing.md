@@ -71,10 +71,11 @@ So the limit is 2 GiB × √(1 + price of the spanning commits / a group's upkee
 |---|---|
 | An excess must always last 15 s, since a split reports its bytes twice. | Leaders that moved for load then left nodes at 20.4 GB. An excess from an incoming copy now counts at once. |
 | A copy needs twice its size in free space. | On disks with 3 GB free no leader could move, and the busiest had 1.83 times the mean. The margin is now at most 1 GiB. |
+| The best receiver is the least loaded node with free space. | While compactions filled the others, that was the site's agent, which had to pass the leader on. The busiest leader had 1.55 to 1.68 times the mean. A move now waits unless its receiver stays under the limit. |
 | After the fix, payday copies nothing. | Straight after a load, two other regions moved to the hot site, one of whose samples stands for 800 operations. A group that a load has placed now needs ten samples from the new site. |
 
 ## What remains
 
 - In a site of two to five nodes with separate disks, a region's documents stay on one node until its disk is full. They then move late, and in bulk.
-- On disks that are over 80% full, compactions postpone the moves that spread leaders. With them, the busiest leader of `FullSizePlacementTest` had 1.68 times the mean after two minutes; without, 1.42.
+- With compactions, the busiest leader of `FullSizePlacementTest` has 1.44, 1.47 and 1.52 times the mean on seeds 1 to 3. The limit is 1.5, and the test runs seed 1.
 - The capacity and the nodes that a group has left are not stored, so a new allocator assumes whole disks for ten minutes.

@@ -14,6 +14,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.net.Rpc;
@@ -24,6 +25,7 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.WorkloadObserver;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ public final class AllocatorNode {
   private RoundTripTable roundTrips;
   private volatile CostModel costModel;
   private @Nullable GlobalAllocator global;
+  private volatile Set<SiteId> announcedPeakSites = Set.of();
 
   /** Creates an allocator that assumes default link capacities. */
   public AllocatorNode(Environment environment, ClusterTopology topology, Transport transport) {
@@ -101,6 +104,11 @@ public final class AllocatorNode {
   /** Returns the model with all sites' measured round trips; a new instance when they change. */
   public CostModel getCostModel() {
     return costModel;
+  }
+
+  /** Returns the sites whose announced peak is imminent, if this node leads the system group. */
+  public Set<SiteId> getAnnouncedPeakSites() {
+    return announcedPeakSites;
   }
 
   /** Lets the allocator see this node's statements, and plan them. Until then it sees only keys. */
@@ -176,6 +184,7 @@ public final class AllocatorNode {
       global.stop();
       global = null;
     }
+    announcedPeakSites = global == null ? Set.of() : global.listAnnouncedPeakSites();
   }
 
   private void reportSite(AllocatorDependencies dependencies) {

@@ -27,6 +27,7 @@ import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -198,6 +199,14 @@ final class GlobalAllocator {
     }
   }
 
+  Set<SiteId> listAnnouncedPeakSites() {
+    return policy == null
+        ? Set.of()
+        : policy.listImminentPeaks(environment.clock().getWallNanos()).stream()
+            .map(AllocatorPolicy.Peak::site)
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
   boolean isSiteSaturated(int siteIndex) {
     return topology.getNodesOf(topology.getAllSites().get(siteIndex)).stream()
         .anyMatch(node -> resources.getOrDefault(node, NodeResources.DEFAULT).isSaturated());
@@ -311,7 +320,13 @@ final class GlobalAllocator {
                             && result.memory().groups().size() <= MAX_EAGERLY_SAVED_GROUP_COUNT)
                         || (++roundCount % MEMORY_SAVE_ROUNDS == 0
                             && !workload.batches().isEmpty())) {
-                      var _ = dependencies.store().writeMemory(result.memory());
+                      var _ =
+                          dependencies
+                              .store()
+                              .writeMemory(
+                                  topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS)
+                                      ? result.memory()
+                                      : result.memory().removeAddedFields());
                     }
                     finishedMoves.forEach(
                         finished ->

@@ -13,7 +13,7 @@ final class UtilizationMeter {
   private static final double SMOOTHING_REPORTS = 4;
 
   private double utilization;
-  private double movableUtilization;
+  private double requestUtilization;
 
   /**
    * Returns {@code measured} with the average utilization. {@code loopDelayNanos} raises it, and so
@@ -22,14 +22,14 @@ final class UtilizationMeter {
   NodeResources smoothResources(NodeResources measured, long loopDelayNanos, double demandFactor) {
     double queueing = loopDelayNanos / SATURATED_DELAY_NANOS;
     utilization = addSample(utilization, Math.max(measured.utilization() * demandFactor, queueing));
-    movableUtilization =
+    requestUtilization =
         addSample(
-            movableUtilization, Math.max(measured.movableUtilization() * demandFactor, queueing));
+            requestUtilization, Math.max(measured.requestUtilization() * demandFactor, queueing));
     return new NodeResources(
         measured.coreCount(),
         measured.freeDiskBytes(),
         utilization,
-        movableUtilization,
+        requestUtilization,
         measured.isDegraded(),
         measured.fileSystem());
   }

@@ -1,10 +1,15 @@
 package dev.muro.cost;
 
 import dev.muro.common.SiteId;
+import dev.muro.common.StandbyRule;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The directed links between all sites, and the sites' processors. Immutable. */
 public final class NetworkModel {
@@ -47,6 +52,17 @@ public final class NetworkModel {
 
   public double getRoundTripSeconds(SiteId source, SiteId destination) {
     return getLink(source, destination).roundTripSeconds();
+  }
+
+  /** Returns the site that would take over the clients of {@code site}, if one is available. */
+  public @Nullable SiteId findStandbySite(SiteId site, Predicate<SiteId> isAvailable) {
+    Map<SiteId, Long> roundTripNanos = new HashMap<>();
+    for (SiteId other : sites) {
+      if (!other.equals(site) && isAvailable.test(other)) {
+        roundTripNanos.put(other, Math.round(1e9 * getRoundTripSeconds(site, other)));
+      }
+    }
+    return StandbyRule.chooseStandby(roundTripNanos);
   }
 
   /** Returns the cores that each node of {@code site} offers to queries. */

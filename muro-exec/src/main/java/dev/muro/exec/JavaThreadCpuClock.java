@@ -5,6 +5,7 @@ import dev.muro.common.IdlePolling;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +16,17 @@ public final class JavaThreadCpuClock implements LongSupplier {
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private Map<Long, Long> nanosByThreadId = Map.of();
   private long totalNanos;
+  private final LongPredicate countsThread;
+
+  /** Creates a clock of all Java threads. */
+  public JavaThreadCpuClock() {
+    this(_ -> true);
+  }
+
+  /** Creates a clock of the threads whose identifiers {@code countsThread} accepts. */
+  public JavaThreadCpuClock(LongPredicate countsThread) {
+    this.countsThread = countsThread;
+  }
 
   @Override
   public synchronized long getAsLong() {
@@ -23,7 +35,10 @@ public final class JavaThreadCpuClock implements LongSupplier {
     Map<Long, Long> current = new HashMap<>();
     for (int index = 0; index < threadIds.length; index++) {
       // A thread that has just ended has -1.
-      totalNanos += Math.max(0, nanos[index] - nanosByThreadId.getOrDefault(threadIds[index], 0L));
+      if (countsThread.test(threadIds[index])) {
+        totalNanos +=
+            Math.max(0, nanos[index] - nanosByThreadId.getOrDefault(threadIds[index], 0L));
+      }
       current.put(threadIds[index], nanos[index]);
     }
     nanosByThreadId = current;

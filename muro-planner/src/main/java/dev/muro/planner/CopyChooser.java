@@ -50,6 +50,11 @@ final class CopyChooser implements CopySource {
   }
 
   @Override
+  public double getReservedLoad(NodeId node) {
+    return environments.get().getReservedLoad(node);
+  }
+
+  @Override
   public double estimateStoredBytes(TableDescriptor table) {
     return environments.get().statistics().getStatistics(table).storedBytes();
   }

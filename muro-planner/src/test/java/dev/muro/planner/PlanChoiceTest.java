@@ -19,6 +19,7 @@ import dev.muro.cost.Objective;
 import dev.muro.cost.Processors;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.Routing;
+import dev.muro.exec.schedule.NodeLoads;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.statistics.TableStatistics;
@@ -282,6 +283,15 @@ class PlanChoiceTest {
         .anyMatch(operator -> operator.node() instanceof PlanNode.ReplicaScan);
     assertThat(planner.plan(createEnvironmentWithBusySite(2)).operators())
         .noneMatch(operator -> operator.node() instanceof PlanNode.ReplicaScan);
+  }
+
+  @Test
+  void queriesSpareASiteAtAPeakAndItsStandby() {
+    PlanningEnvironment environment = createEnvironmentWithBusySite(1);
+    List<NodeId> nodes = environment.topology().getNodeIds();
+
+    assertThat(NodeLoads.removeBusyNodes(nodes, environment::getReservedLoad))
+        .isEqualTo(nodes.subList(2, 4));
   }
 
   /** Two idle nodes have both groups, which {@code busyNodeCount} nodes of a third site divide. */

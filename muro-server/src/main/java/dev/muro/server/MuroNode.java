@@ -479,6 +479,7 @@ public final class MuroNode implements AutoCloseable {
     data.allocator()
         .attachPlanner(
             new PlannerAccess(services.engine().statements(), queries::createEnvironment));
+    services.engine().statistics().setAnnouncedPeakSites(data.allocator()::getAnnouncedPeakSites);
     register(columns.startMaintenance(environment.controls().background()));
     services.refreshTasks().forEach(this::scheduleRefresh);
     return services;

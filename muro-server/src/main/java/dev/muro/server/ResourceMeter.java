@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.common.IdlePolling;
+import dev.muro.common.ThreadClass;
 import dev.muro.exec.JavaThreadCpuClock;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +18,8 @@ final class ResourceMeter {
   private final NodeResources.@Nullable FileSystem fileSystem;
   private long lastNanos = System.nanoTime();
   private long lastCpuNanos = IdlePolling.readWorkNanos();
-  private final JavaThreadCpuClock threadClock = new JavaThreadCpuClock();
+  private final JavaThreadCpuClock threadClock =
+      new JavaThreadCpuClock(threadId -> !ThreadClass.isDeferrable(threadId));
   private long lastThreadCpuNanos = threadClock.getAsLong();
 
   ResourceMeter(Path storeDirectory) {

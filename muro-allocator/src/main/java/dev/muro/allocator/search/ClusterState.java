@@ -5,14 +5,12 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
-import dev.muro.common.StandbyRule;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Placement;
 import dev.muro.cost.PlacementCosts;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -114,14 +112,9 @@ public record ClusterState(
 
   /** Returns the available site that would take over the clients of {@code site}. */
   @Nullable SiteId findStandbySite(SiteId site) {
-    Map<SiteId, Long> roundTripNanos = new HashMap<>();
-    for (SiteId other : topology.getSites()) {
-      if (!other.equals(site) && isAvailable(other)) {
-        roundTripNanos.put(
-            other, Math.round(1e9 * costModel.network().getRoundTripSeconds(site, other)));
-      }
-    }
-    return StandbyRule.chooseStandby(roundTripNanos);
+    return costModel
+        .network()
+        .findStandbySite(site, other -> topology.getSites().contains(other) && isAvailable(other));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.cost.PlacementCosts;
 import java.util.List;
 import java.util.Optional;
 
@@ -75,12 +76,18 @@ final class LoadBalancer {
         !parts.isEmpty() || rebalancing.isPresent(), round.times.elapsedSeconds());
     // Of a node's groups, the smallest goes first.
     boolean awaitsSmallerGroups =
-        history.getImbalanceSeconds() < 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND;
+        history.getImbalanceSeconds() < 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+            && !(isPartOfPaidSplit(group) && isSmallestPart(group));
     if (movesLeader && awaitsSmallerGroups) {
       round.histories.pressure.recordBalancing(site);
     }
     if (!history.isImbalanceConfirmed(
         (movesLeader || !parts.isEmpty()) && round.loads.isOverloaded(leader))) {
+      return false;
+    }
+    if (staysAtLeader
+        && (movesLeader || !parts.isEmpty())
+        && !hasCopyPaidBack(group, parts.size() + 1)) {
       return false;
     }
     if (!parts.isEmpty()) {
@@ -114,9 +121,58 @@ final class LoadBalancer {
       history.recordRebalancing();
       if (movesLeader) {
         round.histories.pressure.recordBalancing(site);
+        round.histories.pressure.recordLeaderMove(site);
       }
     }
     return moved;
+  }
+
+  /**
+   * Ski rental for a copy off a busy leader: the queues that it would have shortened so far must
+   * exceed those that it causes, and must have lasted as long as the copy will. A cut alone only
+   * adds two-phase commits, so it waits for the copy of its part.
+   */
+  private boolean hasCopyPaidBack(GroupState group, int partCount) {
+    NodeId leader = group.assignment().leader();
+    if (!round.cluster.isOneLeaderEnough(leader)
+        || !round.cluster.getResources(leader).isSaturatedByRequests()
+        || isPartOfPaidSplit(group)) {
+      return true;
+    }
+    double seconds = round.histories.getHistory(group).getImbalanceSeconds();
+    double partBytes = (double) group.sizeBytes() / partCount;
+    return seconds >= partBytes / MAX_COPY_BYTES_PER_SECOND
+        && round.cluster.listResponsiveNodes(round.topology.getSiteOf(leader)).stream()
+            .filter(node -> !group.assignment().voters().contains(node))
+            .filter(node -> !round.cluster.getResources(node).isSaturatedByRequests())
+            .anyMatch(
+                node ->
+                    seconds * round.loads.estimateQueueRelief(group, node, 1.0 / partCount)
+                        >= estimateCopyWaiting(leader, partBytes)
+                            + estimateCopyWaiting(node, partBytes));
+  }
+
+  /** Returns whether {@code group} has just been cut for a copy that has yet to start. */
+  private boolean isPartOfPaidSplit(GroupState group) {
+    MoveHistory history = round.histories.getHistory(group);
+    NodeId leader = group.assignment().leader();
+    return round.cluster.isOneLeaderEnough(leader)
+        && round.loads.isSaturatedLeader(leader)
+        && history.isSplitForLoad()
+        && history.isSettling();
+  }
+
+  private boolean isSmallestPart(GroupState group) {
+    return round.cluster.groups().stream()
+        .filter(other -> other.assignment().leader().equals(group.assignment().leader()))
+        .noneMatch(other -> other.sizeBytes() < group.sizeBytes() && isPartOfPaidSplit(other));
+  }
+
+  private double estimateCopyWaiting(NodeId node, double sizeBytes) {
+    NodeResources resources = round.cluster.getResources(node);
+    return PlacementCosts.estimateLeaderCopyInterference(
+            resources.requestUtilization(), resources.coreCount(), sizeBytes)
+        .responseSeconds();
   }
 
   /**

@@ -103,13 +103,7 @@ final class MoveHistories {
     Map<GroupId, SearchMemory.Entry> entries = new TreeMap<>();
     histories.forEach((id, history) -> entries.put(id, history.saveEntry(seconds)));
     // Most groups of a large cluster are history that no request has placed.
-    entries
-        .values()
-        .removeIf(
-            entry ->
-                entry.provenLeader() == null
-                    && entry.previousLeader() == null
-                    && entry.outageSites().isEmpty());
+    entries.values().removeIf(SearchMemory.Entry::isEmpty);
     return new SearchMemory(entries);
   }
 }

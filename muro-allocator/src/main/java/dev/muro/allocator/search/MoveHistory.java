@@ -142,6 +142,11 @@ final class MoveHistory {
     history.returnCount = entry.returnCount();
     history.lastReturnSeconds = nowSeconds;
     history.idleSeconds = SETTLING_SECONDS;
+    history.loaderSite = entry.loaderSite();
+    history.hasSpread = entry.loaderSite() != null;
+    history.splitForLoad = entry.isSplitForLoad();
+    history.meanLeaderShares = 1;
+    history.maxSpanningCommitsPerSecond = entry.maxSpanningCommitsPerSecond();
     return history;
   }
 
@@ -155,7 +160,10 @@ final class MoveHistory {
         reversalCount,
         nowSeconds - lastMoveSeconds,
         List.copyOf(outageSeconds.keySet()),
-        returnCount);
+        returnCount,
+        loaderSite,
+        splitForLoad,
+        maxSpanningCommitsPerSecond);
   }
 
   /** Returns the history that a part of this group begins with, if its clients are the same. */
@@ -163,7 +171,7 @@ final class MoveHistory {
     MoveHistory copy = restoreFrom(saveEntry(nowSeconds), nowSeconds);
     copy.provenRequestsPerSecond = 0;
     copy.hasBeenAtHome = hasBeenAtHome;
-    copy.loaderSite = loaderSite;
+    copy.maxSpanningCommitsPerSecond = 0;
     copy.maySpread = maySpread;
     copy.hasSpread = true;
     copy.evictingNodes.addAll(evictingNodes);

@@ -40,6 +40,9 @@ final class NodeChooser {
   /** A node above {@code maxLoad} gives up a copy that relieves it by {@code minRelief}. */
   private record Limit(ToDoubleFunction<NodeId> loadOf, double maxLoad, double minRelief) {}
 
+  /** The loads of both nodes after a move to {@code target}. */
+  private record Trial(Assignment target, double senderLoad, double receiverLoad) {}
+
   /** The {@code target} that takes load off {@code busyNode}. */
   record Rebalancing(NodeId busyNode, Assignment target) {}
 
@@ -178,7 +181,7 @@ final class NodeChooser {
     if (loadBefore <= limit.maxLoad()) {
       return Optional.empty();
     }
-    Optional<NodeId> sibling =
+    List<NodeId> siblings =
         cluster.listResponsiveNodes(topology.getSiteOf(busyNode)).stream()
             .filter(
                 node ->
@@ -187,20 +190,37 @@ final class NodeChooser {
                 node ->
                     disks.hasCapacity(node, group.sizeBytes())
                         && (leads || disks.getUnusedQuotaBytes(node) >= group.sizeBytes()))
-            .min(
-                Comparator.comparing((NodeId node) -> !disks.hasFreeSpace(node, group.sizeBytes()))
-                    .thenComparingDouble(loadOf));
-    if (sibling.isEmpty()) {
-      return Optional.empty();
-    }
-    Assignment target = current.replaceNode(busyNode, sibling.get());
-    loads.moveLoad(group, current, target);
-    double movedLoad = loadBefore - loadOf.applyAsDouble(busyNode);
-    double relief = Math.min(movedLoad, loadBefore - loadOf.applyAsDouble(sibling.get()));
-    loads.moveLoad(group, target, current);
-    return relief > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, limit.minRelief())
-        ? Optional.of(new Rebalancing(busyNode, target))
-        : Optional.empty();
+            .toList();
+    Comparator<NodeId> byLoad = Comparator.comparingDouble(loadOf);
+    // A receiver that must pass the copy on is worse than waiting for a compaction to end.
+    Optional<Trial> trial =
+        siblings.stream()
+            .filter(node -> disks.hasFreeSpace(node, group.sizeBytes()))
+            .min(byLoad)
+            .map(node -> tryMove(group, busyNode, node, loadOf))
+            .filter(move -> move.receiverLoad() <= limit.maxLoad())
+            .or(
+                () ->
+                    siblings.stream()
+                        .min(byLoad)
+                        .map(node -> tryMove(group, busyNode, node, loadOf)));
+    return trial
+        .filter(
+            move -> {
+              double movedLoad = loadBefore - move.senderLoad();
+              double relief = Math.min(movedLoad, loadBefore - move.receiverLoad());
+              return relief > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, limit.minRelief());
+            })
+        .map(move -> new Rebalancing(busyNode, move.target()));
+  }
+
+  private Trial tryMove(
+      GroupState group, NodeId sender, NodeId receiver, ToDoubleFunction<NodeId> loadOf) {
+    Assignment target = group.assignment().replaceNode(sender, receiver);
+    loads.moveLoad(group, group.assignment(), target);
+    Trial trial = new Trial(target, loadOf.applyAsDouble(sender), loadOf.applyAsDouble(receiver));
+    loads.moveLoad(group, target, group.assignment());
+    return trial;
   }
 
   private Optional<NodeId> findAtSite(List<NodeId> nodes, SiteId site) {

@@ -286,16 +286,36 @@ final class NodeLoads {
     double modelledCores = gatewayCores.getOrDefault(site, 0.0);
     for (NodeId other : cluster.listResponsiveNodes(site)) {
       measuredCores +=
-          cluster.getResources(other).movableUtilization()
+          cluster.getResources(other).requestUtilization()
               * cluster.getResources(other).coreCount();
       modelledCores += initialCores.getOrDefault(other, 0.0);
     }
     double addedCores = getNodeLoad(node).cores - initialCores.getOrDefault(node, 0.0);
     NodeResources resources = cluster.getResources(node);
-    return resources.movableUtilization()
+    return resources.requestUtilization()
         + (modelledCores > 0
             ? addedCores * measuredCores / modelledCores / resources.coreCount()
             : 0);
+  }
+
+  /**
+   * Returns the waiting per second that is saved if {@code receiver} leads {@code share} of {@code
+   * group}; negative if it would grow.
+   */
+  double estimateQueueRelief(GroupState group, NodeId receiver, double share) {
+    Assignment current = group.assignment();
+    Assignment target = current.replaceNode(current.leader(), receiver);
+    double relief = 0;
+    for (NodeId node : List.of(current.leader(), receiver)) {
+      double before = predictUtilization(node);
+      moveLoad(group, current, target);
+      double after = before + share * (predictUtilization(node) - before);
+      moveLoad(group, target, current);
+      relief +=
+          PlacementCosts.estimateQueue(before).responseSeconds()
+              - PlacementCosts.estimateQueue(after).responseSeconds();
+    }
+    return relief;
   }
 
   /**
@@ -303,7 +323,7 @@ final class NodeLoads {
    */
   boolean isSaturatedLeader(NodeId node) {
     return pressure.hasSaturatedLeader(cluster.topology().getSiteOf(node))
-        && cluster.getResources(node).isSaturatedByMovableWork();
+        && cluster.getResources(node).isSaturatedByRequests();
   }
 
   /** Returns whether clients are waiting for {@code node}. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What a node has to offer, as it last reported.
  *
  * @param utilization the measured share of its cores in use, or 1 if work queues on its node loop
- * @param movableUtilization the same without the compilers, the collector and compaction
+ * @param requestUtilization the same without the compilers, the collector, compaction, analytic
+ *     queries, moves and cache loads
  * @param isDegraded whether the node refuses to lead, for a slow disk or a lack of CPU time
  * @param fileSystem that of its store; null until an upgrade is finalized
  */
@@ -16,7 +17,7 @@ public record NodeResources(
     int coreCount,
     long freeDiskBytes,
     double utilization,
-    double movableUtilization,
+    double requestUtilization,
     boolean isDegraded,
     @AddedField @Nullable FileSystem fileSystem) {
   /** A file system, whose {@code id} is the same for all nodes that share it. */
@@ -35,9 +36,9 @@ public record NodeResources(
       int coreCount,
       long freeDiskBytes,
       double utilization,
-      double movableUtilization,
+      double requestUtilization,
       boolean isDegraded) {
-    this(coreCount, freeDiskBytes, utilization, movableUtilization, isDegraded, null);
+    this(coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, null);
   }
 
   /** Creates the resources of a healthy node. */
@@ -48,13 +49,13 @@ public record NodeResources(
   /** Returns these resources with {@code isDegraded} set to {@code value}. */
   public NodeResources withDegradation(boolean value) {
     return new NodeResources(
-        coreCount, freeDiskBytes, utilization, movableUtilization, value, fileSystem);
+        coreCount, freeDiskBytes, utilization, requestUtilization, value, fileSystem);
   }
 
   /** Returns these resources with {@code fileSystem} set to {@code value}. */
   public NodeResources withFileSystem(@Nullable FileSystem value) {
     return new NodeResources(
-        coreCount, freeDiskBytes, utilization, movableUtilization, isDegraded, value);
+        coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, value);
   }
 
   /** Returns whether the node would give a leadership away again, also for a full disk. */
@@ -70,11 +71,11 @@ public record NodeResources(
   }
 
   /**
-   * Returns whether moving a group could end the saturation. Compilation and compaction fill a node
-   * for a minute after a start or a load, and a copy would only prolong that.
+   * Returns whether moving a group could end the saturation. Compilation, compaction and audits
+   * fill a node for minutes, and a copy would only prolong that.
    */
-  boolean isSaturatedByMovableWork() {
-    return movableUtilization > SATURATED_UTILIZATION;
+  boolean isSaturatedByRequests() {
+    return requestUtilization > SATURATED_UTILIZATION;
   }
 
   /**

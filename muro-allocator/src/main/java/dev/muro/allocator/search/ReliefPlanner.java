@@ -1,9 +1,9 @@
 package dev.muro.allocator.search;
 
-import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.catalog.Family;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
+import dev.muro.cost.PlacementCosts;
 import dev.muro.replica.GroupDescriptor;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -18,7 +18,6 @@ import java.util.stream.Stream;
  * It copies nothing.
  */
 final class ReliefPlanner {
-  private static final double MIN_UTILIZATION = 0.65;
 
   /** The work of any leader that no sample shows: hint loads, statistics, scans and leases. */
   private static final double UNSAMPLED_LEADER_CORES = 0.005;
@@ -38,35 +37,30 @@ final class ReliefPlanner {
   }
 
   /**
-   * The system group's leader runs the allocator. It leaves a site near saturation, and before an
-   * announced peak also that site's standby. Without such notice, a successor's cold code would
-   * cost more than the standby gains.
+   * The system group's leader runs the allocator and collects statistics. It leaves a site with a
+   * measured or an announced peak, and the standby for which that site's commits wait.
    */
   private void handOverAllocator(GroupState group) {
     Set<SiteId> busySites = new HashSet<>();
     round.topology.getSites().stream().filter(this::isNearSaturation).forEach(busySites::add);
-    Set<SiteId> standbySites = new HashSet<>();
-    for (AllocatorPolicy.Peak peak :
-        round.cluster.policy().listImminentPeaks(round.cluster.wallNanos())) {
-      busySites.add(peak.site());
-      Optional.ofNullable(round.cluster.findStandbySite(peak.site())).ifPresent(standbySites::add);
-    }
+    round
+        .cluster
+        .policy()
+        .listImminentPeaks(round.cluster.wallNanos())
+        .forEach(peak -> busySites.add(peak.site()));
+    List.copyOf(busySites)
+        .forEach(
+            busy ->
+                Optional.ofNullable(round.cluster.findStandbySite(busy)).ifPresent(busySites::add));
     Assignment current = group.assignment();
-    SiteId site = round.topology.getSiteOf(current.leader());
-    if (!busySites.contains(site) && !standbySites.contains(site)) {
+    if (!busySites.contains(round.topology.getSiteOf(current.leader()))) {
       return;
     }
-    busySites.forEach(
-        busy ->
-            Optional.ofNullable(round.cluster.findStandbySite(busy)).ifPresent(standbySites::add));
     current.voters().stream()
         .filter(
             node -> round.topology.isActive(node) && !round.cluster.suspectNodes().contains(node))
-        .filter(
-            node ->
-                !busySites.contains(round.topology.getSiteOf(node))
-                    && !standbySites.contains(round.topology.getSiteOf(node)))
-        .filter(node -> !round.cluster.getResources(node).isSaturated())
+        .filter(node -> !busySites.contains(round.topology.getSiteOf(node)))
+        .filter(node -> !round.cluster.getResources(node).isSaturatedByRequests())
         .min(Comparator.comparingDouble(node -> round.cluster.getResources(node).utilization()))
         .ifPresent(
             node ->
@@ -79,7 +73,8 @@ final class ReliefPlanner {
   }
 
   private boolean isNearSaturation(SiteId site) {
-    return round.histories.pressure.getPeakUtilization(site) > MIN_UTILIZATION;
+    return round.histories.pressure.getPeakUtilization(site)
+        > PlacementCosts.MAX_UNCONTENDED_UTILIZATION;
   }
 
   private void relieveSite(SiteId site) {

@@ -10,8 +10,6 @@ import java.util.Map;
  * remembered for minutes.
  */
 final class SitePressure {
-  /** An audit or a compaction keeps a node busy for a shorter time. */
-  private static final double RISE_SECONDS = 4;
 
   /** A site that has handed over work is less busy, and must not get it back for that reason. */
   private static final double DECAY_SECONDS = 900;
@@ -58,13 +56,12 @@ final class SitePressure {
   void recordUtilization(ClusterState cluster, double elapsedSeconds) {
     for (SiteId id : cluster.topology().getSites()) {
       Site site = getSite(id);
-      double mean =
+      site.recentUtilization =
           cluster.listResponsiveNodes(id).stream()
               .mapToDouble(node -> cluster.getResources(node).utilization())
               .average()
               .orElse(0);
-      site.recentUtilization +=
-          (mean - site.recentUtilization) * Math.min(1, elapsedSeconds / RISE_SECONDS);
+
       site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
       site.secondsSinceSpreading += elapsedSeconds;
       site.secondsSinceBalancing += elapsedSeconds;
@@ -95,12 +92,12 @@ final class SitePressure {
     SiteId id = cluster.topology().getSiteOf(leader);
     boolean isBottleneck =
         hasClients
-            && cluster.getResources(leader).isSaturatedByMovableWork()
+            && cluster.getResources(leader).isSaturatedByRequests()
             && cluster.listResponsiveNodes(id).stream()
                 .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
     Site site = getSite(id);
     site.saturatedLeaderSeconds =
-        hasClients && cluster.getResources(leader).isSaturatedByMovableWork()
+        hasClients && cluster.getResources(leader).isSaturatedByRequests()
             ? site.saturatedLeaderSeconds + elapsedSeconds
             : 0;
     site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + elapsedSeconds : 0;
@@ -156,7 +153,7 @@ final class SitePressure {
         node, (_, seconds) -> seconds > elapsedSeconds ? seconds - elapsedSeconds : null);
     if (!hasFairShare
         || !cluster.isLargeSite(site)
-        || !resources.isSaturatedByMovableWork()
+        || !resources.isSaturatedByRequests()
         || resources.utilization() < getSite(site).recentUtilization + MIN_OUTLIER_EXCESS) {
       saturatedSeconds.remove(node);
     } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum)

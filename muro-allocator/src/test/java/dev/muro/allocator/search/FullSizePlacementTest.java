@@ -55,7 +55,7 @@ class FullSizePlacementTest extends SyntheticClusterTestBase {
     bank = new SyntheticBank(Long.getLong("muro.seed", 1), FULL_SITE_COUNT, true);
     cluster.addSystemGroup();
     cluster.setCoreCount(1);
-    cluster.useDisks(1, 23_000_000_000L, 0).hasTemporaryFiles = false;
+    cluster.useDisks(1, 23_000_000_000L, 0);
     // Only the final layout is checked, so fast copies and few rounds save time.
     cluster.copyBytesPerSecond = 1e9;
     cluster.roundIntervalSeconds = 5;

@@ -74,9 +74,10 @@ class HotSiteTest extends SyntheticClusterTestBase {
     cluster.setUtilization(3, 0.35);
     cluster.resources.put(listRegionLeaders(3).getFirst(), new NodeResources(2, 1L << 40, 0.9));
 
-    cluster.run(60, isPayday ? createPaydayLoad(PEAK_RATE, 3) : createEvenLoad(PEAK_RATE));
+    List<Move> moves =
+        cluster.run(60, isPayday ? createPaydayLoad(PEAK_RATE, 3) : createEvenLoad(PEAK_RATE));
 
-    assertThat(listRegionLeaders(3)).hasSize(2);
+    assertThat(listRegionLeaders(3)).as("leaders after %s", moves).hasSize(2);
   }
 
   @ParameterizedTest
@@ -100,6 +101,63 @@ class HotSiteTest extends SyntheticClusterTestBase {
 
     assertThat(listRegionLeaders(3)).hasSize(hasTwoGroups ? 2 : 1);
     assertThat(cluster.run(60, payday)).allMatch(move -> move.copiedBytes() == 0);
+  }
+
+  @Test
+  void shortPeakNeitherCutsNorCopiesALargeRegion() {
+    loadThroughTheSites();
+    cluster.setRegionBytes(3_200_000_000L);
+    List<Source> payday = removeIndexReads(createPaydayLoad(PEAK_RATE, 3));
+    cluster.run(60, removeIndexReads(createEvenLoad(PEAK_RATE)));
+    cluster.setUtilization(3, 0.35);
+    cluster.resources.put(listRegionLeaders(3).getFirst(), new NodeResources(2, 1L << 40, 0.9));
+
+    assertThat(cluster.run(150, payday))
+        .noneMatch(move -> move.copiedBytes() > 0 || move.decision().kind() == Decision.Kind.SPLIT);
+
+    List<Move> laterMoves = cluster.run(300, payday);
+    Move copy =
+        laterMoves.stream().filter(move -> move.copiedBytes() > 0).findFirst().orElseThrow();
+    assertThat(laterMoves.getFirst().decision().kind()).isEqualTo(Decision.Kind.SPLIT);
+    assertThat(copy.startSecond() - laterMoves.getFirst().startSecond()).isLessThan(10);
+  }
+
+  @Test
+  void overloadOfAllNodesOfASiteCutsNothing() {
+    loadThroughTheSites();
+    cluster.run(60, removeIndexReads(createEvenLoad(PEAK_RATE)));
+    cluster.setUtilization(3, 1);
+
+    assertThat(cluster.run(60, removeIndexReads(createPaydayLoad(4 * PEAK_RATE, 3))))
+        .noneMatch(move -> move.decision().reason().endsWith("nodes of r03"));
+  }
+
+  @Test
+  void successorKeepsLoadedRegionsWhole() {
+    loadThroughTheSites();
+    cluster.setRegionBytes(3_200_000_000L);
+    cluster.run(60, List.of());
+
+    cluster.restartAllocator(true);
+
+    assertThat(cluster.run(60, List.of())).isEmpty();
+    assertThat(cluster.getSearchMemory().groups().values())
+        .filteredOn(entry -> entry.loaderSite() != null)
+        .hasSize(SITE_COUNT);
+  }
+
+  @Test
+  void allocatorLeavesTheStandbyBeforeAnUnannouncedPeakSaturatesItsSite() {
+    cluster.addSystemGroup();
+    convergeUnderEvenLoad();
+    assertThat(findNearestSite(2)).isEqualTo(cluster.getPlacement(Bytes.EMPTY).leader().value());
+
+    cluster.setUtilization(2, 0.55);
+    cluster.run(10, createPaydayLoad(OPERATIONS_PER_SECOND, 2));
+
+    assertThat(cluster.getPlacement(Bytes.EMPTY).leader().value()).isNotIn(2, findNearestSite(2));
+    cluster.restartAllocator(true);
+    assertThat(cluster.run(60, createPaydayLoad(OPERATIONS_PER_SECOND, 2))).isEmpty();
   }
 
   @Test

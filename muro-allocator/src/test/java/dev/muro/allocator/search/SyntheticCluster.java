@@ -419,6 +419,10 @@ final class SyntheticCluster {
     return search.getMoveLatencies();
   }
 
+  SearchMemory getSearchMemory() {
+    return search.saveMemory();
+  }
+
   CpuCurves getCpuCurves() {
     return search.getCpuCurves();
   }

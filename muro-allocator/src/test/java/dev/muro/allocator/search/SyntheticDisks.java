@@ -25,7 +25,7 @@ final class SyntheticDisks {
   private record DroppedCopy(long fileSystemId, int endSecond, long sizeBytes) {}
 
   final long totalBytes;
-  boolean hasTemporaryFiles = true;
+
   long minFreeBytes = Long.MAX_VALUE;
   private final ClusterTopology topology;
   private final int nodesPerFileSystem;
@@ -62,7 +62,7 @@ final class SyntheticDisks {
       NodeId node = nodes.get(index);
       long id = index / nodesPerFileSystem;
       long bytes = liveBytesByNode.getOrDefault(node, 0L);
-      long growthBytes = hasTemporaryFiles ? bytes - liveBytes.getOrDefault(node, 0L) : 0;
+      long growthBytes = bytes - liveBytes.getOrDefault(node, 0L);
       liveBytes.put(node, bytes);
       if (growthBytes < 0) {
         droppedCopies.add(new DroppedCopy(id, nowSecond + DROPPED_COPY_SECONDS, -growthBytes));

@@ -38,6 +38,11 @@ public interface CopySource {
    */
   double getSiteUtilization(NodeId node);
 
+  /** Returns the least load to assume for {@code node}, whatever it reports. */
+  default double getReservedLoad(NodeId node) {
+    return 0;
+  }
+
   /** Returns the estimated size of one copy of {@code table}. */
   double estimateStoredBytes(TableDescriptor table);
 

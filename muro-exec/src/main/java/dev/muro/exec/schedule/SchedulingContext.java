@@ -29,9 +29,12 @@ public record SchedulingContext(
         .toList();
   }
 
-  /** Returns the share of its cores that {@code node} uses for work other than queries. */
+  /**
+   * Returns the share of its cores that {@code node} uses or reserves for work other than queries.
+   */
   double getLoad(NodeId node) {
-    return loads.getLoad(node, copies.getSiteUtilization(node));
+    return Math.max(
+        loads.getLoad(node, copies.getSiteUtilization(node)), copies.getReservedLoad(node));
   }
 
   List<NodeId> removeBusyNodes(List<NodeId> nodes) {

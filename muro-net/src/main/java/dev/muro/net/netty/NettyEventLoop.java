@@ -91,7 +91,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         Executors.newSingleThreadExecutor(
             logProgress.wrapFactory(ThreadClass.FOREGROUND.createFactory(name + "-log-")));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);
-    rebalancePool = createPool(name + "-rebalance-", BACKGROUND_THREAD_COUNT);
+    rebalancePool =
+        Executors.newFixedThreadPool(
+            BACKGROUND_THREAD_COUNT, ThreadClass.MAINTENANCE.createFactory(name + "-rebalance-"));
     backgroundPool =
         Executors.newFixedThreadPool(
             BACKGROUND_THREAD_COUNT, ThreadClass.BACKGROUND.createFactory(name + "-background-"));

@@ -198,7 +198,11 @@ final class DataLocator {
   /** As in a schedule, the other copies replace those that are busy. */
   private List<NodeId> listCopies(GroupRoute route, CopyPreference copies) {
     List<NodeId> voters = route.descriptor().voters();
-    List<NodeId> idleNodes = NodeLoads.removeBusyNodes(voters, environment::getSiteUtilization);
+    List<NodeId> idleNodes =
+        NodeLoads.removeBusyNodes(
+            voters,
+            node ->
+                Math.max(environment.getSiteUtilization(node), environment.getReservedLoad(node)));
     List<NodeId> preferred =
         switch (copies) {
           case LEADER -> List.of(route.leader());

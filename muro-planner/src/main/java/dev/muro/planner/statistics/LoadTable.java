@@ -5,6 +5,7 @@ import dev.muro.cost.CostModel;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Processors;
+import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +28,14 @@ record LoadTable(long version, List<Row> sites) {
       int queryCoreCount,
       int cpuPercent,
       List<Integer> megabitsPerSecond,
-      List<Integer> linkPercents) {}
+      List<Integer> linkPercents) {
+
+    Row raiseToPeak() {
+      int peakPercent = (int) Math.round(100 * PlanningEnvironment.PEAK_UTILIZATION);
+      return new Row(
+          queryCoreCount, Math.max(cpuPercent, peakPercent), megabitsPerSecond, linkPercents);
+    }
+  }
 
   /** Summarizes {@code reportsBySite}; a site without a report keeps its row in this table. */
   List<Row> computeRows(List<List<LoadReport>> reportsBySite) {

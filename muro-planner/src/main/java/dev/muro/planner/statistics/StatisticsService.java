@@ -10,6 +10,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.cost.CostModel;
@@ -24,6 +25,7 @@ import dev.muro.txn.api.KvClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -66,6 +68,7 @@ public final class StatisticsService implements StatisticsSource {
 
   private volatile LoadTable load = LoadTable.EMPTY;
   private volatile @Nullable PricedLoad pricedLoad;
+  private volatile Supplier<Set<SiteId>> announcedPeakSites = Set::of;
   private volatile boolean isRelay;
   private long roundCount;
 
@@ -123,6 +126,11 @@ public final class StatisticsService implements StatisticsSource {
       pricedLoad = priced;
     }
     return priced.measured();
+  }
+
+  /** Makes the coordinator publish {@code sites} as being at a peak, so that queries spare them. */
+  public void setAnnouncedPeakSites(Supplier<Set<SiteId>> sites) {
+    announcedPeakSites = sites;
   }
 
   /** Runs one round of this node's role. Blocks; one thread calls it every few seconds. */
@@ -278,6 +286,12 @@ public final class StatisticsService implements StatisticsSource {
                             .map(gathered::get)
                             .toList())
                 .toList());
+    for (SiteId site : announcedPeakSites.get()) {
+      int index = topology.getAllSites().indexOf(site);
+      if (index >= 0 && index < rows.size()) {
+        rows.set(index, rows.get(index).raiseToPeak());
+      }
+    }
     if (!rows.equals(load.sites())) {
       load = new LoadTable(Math.max(load.version() + 1, environment.clock().getWallNanos()), rows);
     }
