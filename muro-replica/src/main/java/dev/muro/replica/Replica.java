@@ -72,6 +72,12 @@ public interface Replica {
   /** Returns whether all large commits must wait, for any split or many moves at this node. */
   boolean areAllLoadsPaused();
 
+  /**
+   * Starts to transfer the leadership to {@code target}, unless that has not applied {@code
+   * minAppliedIndex} or cannot lead. The group would otherwise wait for its backlog.
+   */
+  boolean tryTransferLeadership(NodeId target, long minAppliedIndex);
+
   long getTerm();
 
   @Nullable NodeId getLeaderHint();

@@ -14,11 +14,14 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nodes that would serve a busy group next hold its rows before any client reads there. */
 class StandbyMirrorTest {
@@ -30,6 +33,7 @@ class StandbyMirrorTest {
       new BankFixture(KvCluster.createWithMirrors(SEED, StagingLimits.DEFAULT), SEED);
   private final KvCluster cluster = fixture.cluster;
   private final BankWorkload bank = fixture.bank;
+  private int deletionCount;
 
   @AfterEach
   void checkHistory() {
@@ -62,6 +66,61 @@ class StandbyMirrorTest {
     transferLeader(HOME_LEADER);
 
     assertThat(readVersionFromMirror(HOME_NEIGHBOR)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leadershipReturnsWithTheClientsOnlyAfterALoss(boolean isLost) {
+    runPeak(HOME_LEADER);
+    if (isLost) {
+      pauseNode(HOME_LEADER, Duration.ofSeconds(4));
+    } else {
+      transferLeader(STANDBY);
+    }
+    runCommits(STANDBY_NEIGHBOR);
+    assertThat(fixture.findLeader(HOME_ACCOUNT)).isEqualTo(STANDBY);
+
+    runCommits(HOME_NEIGHBOR);
+
+    assertThat(fixture.findLeader(HOME_ACCOUNT)).isEqualTo(isLost ? HOME_LEADER : STANDBY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatReturnsIsColdOnlyDuringAPeak(boolean isPeak) {
+    WarmUpState state = cluster.getSimulation().getNode(HOME_LEADER).getControls().warmUp();
+    state.beginCompiling();
+    state.endCompiling();
+    runPeak(HOME_LEADER);
+    assertThat(state.isCold()).isFalse();
+
+    pauseNode(HOME_LEADER, Duration.ofSeconds(6));
+    for (int tick = 0; isPeak && tick < 10; tick++) {
+      cluster.schedule(
+          Duration.ofMillis(300L * tick).toNanos(),
+          () -> simulatePeak(cluster, STANDBY, HOME_ACCOUNT + 3));
+    }
+
+    assertThat(cluster.getSimulation().tryRunUntil(state::isCold, Duration.ofSeconds(3)))
+        .isEqualTo(isPeak);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(state.isCold()).isFalse();
+  }
+
+  private void pauseNode(NodeId node, Duration duration) {
+    cluster.getSimulation().getNode(node).pause();
+    cluster.runFor(duration);
+    cluster.getSimulation().getNode(node).resume();
+  }
+
+  /** Commits 500 deletions of absent keys a second for 1.2 s. */
+  private void runCommits(NodeId gateway) {
+    for (int count = 0; count < 600; count++) {
+      KvTransaction deletion = cluster.getClient(gateway).begin(1, null);
+      deletion.delete(BankKeys.encodeLedgerKey(HOME_ACCOUNT, ++deletionCount));
+      var _ = deletion.commit();
+      cluster.runFor(Duration.ofMillis(2));
+    }
   }
 
   @Test

@@ -5,6 +5,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -56,6 +59,20 @@ public record ClusterFile(
     public Node {
       Objects.requireNonNull(name, "a node has no name");
       Objects.requireNonNull(host, "a node has no host");
+    }
+
+    /** Prepares a request for {@code path} at the node's HTTP port. */
+    public HttpURLConnection createHttpRequest(String path, Duration timeout) throws IOException {
+      try {
+        HttpURLConnection request =
+            (HttpURLConnection)
+                new URI("http", null, host, httpPort, path, null, null).toURL().openConnection();
+        request.setConnectTimeout((int) timeout.toMillis());
+        request.setReadTimeout((int) timeout.toMillis());
+        return request;
+      } catch (URISyntaxException e) {
+        throw new IOException("host " + host + " is not valid in a URL", e);
+      }
     }
   }
 

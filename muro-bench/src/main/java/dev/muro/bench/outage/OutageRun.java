@@ -5,6 +5,7 @@ import dev.muro.bench.cluster.SiteRouting;
 import dev.muro.bench.driver.RunContext;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -30,7 +31,7 @@ public final class OutageRun implements AutoCloseable {
   /** Such a generator also asks only this many of the site's nodes. */
   private static final int OBSERVED_NODE_COUNT = 3;
 
-  /** They return once it has succeeded for this long. */
+  /** They return once it has succeeded for this long, and the nodes are ready. */
   private static final Duration RECOVERY_THRESHOLD = Duration.ofSeconds(3);
 
   private static final long ROUTING_INTERVAL_MILLIS = 20;
@@ -150,6 +151,29 @@ public final class OutageRun implements AutoCloseable {
     }
   }
 
+  /** Returns whether no node fails {@code /ready}, and otherwise false after one interval. */
+  private boolean awaitReadiness() throws InterruptedException {
+    if (probedNodes.stream().noneMatch(OutageRun::reportsUnready)) {
+      return true;
+    }
+    Thread.sleep(PROBE_INTERVAL);
+    return false;
+  }
+
+  /** A server without that endpoint, such as PostgreSQL, is judged by its answers alone. */
+  private static boolean reportsUnready(ClusterFile.Node node) {
+    try {
+      HttpURLConnection request = node.createHttpRequest("/ready", SILENCE_THRESHOLD);
+      try {
+        return request.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE;
+      } finally {
+        request.disconnect();
+      }
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   private void routeClients() {
     SiteRouting routing = context.routing();
     long lastFailureNanos = 0;
@@ -170,7 +194,9 @@ public final class OutageRun implements AutoCloseable {
             routing.removeSite(plan.siteIndex(), readCheck.getLastCompleteAnswerNanos());
             output.printf("outage   the clients of %s reconnect to the nearest site%n", siteName);
           }
-        } else if (!inService && nowNanos - lastFailureNanos > RECOVERY_THRESHOLD.toNanos()) {
+        } else if (!inService
+            && nowNanos - lastFailureNanos > RECOVERY_THRESHOLD.toNanos()
+            && awaitReadiness()) {
           timeline.recordReturn(lastFailureNanos);
           timeline.recordFailback(nowNanos);
           routing.restoreSite();

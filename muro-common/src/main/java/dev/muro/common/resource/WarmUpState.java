@@ -1,11 +1,14 @@
 package dev.muro.common.resource;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Whether a node that has started is still <em>cold</em>: too slow for a peak's clients or for the
- * leader of a busy group. It becomes warm once its code is compiled, its replicas are current and
- * its caches are loaded, and then stays warm. Thread-safe. See journal/warm-nodes.md.
+ * Whether a node is <em>cold</em>: too slow for a peak's clients or for the leader of a busy group.
+ * It is so after its start, and after a pause or partition during which another node has served a
+ * peak. It becomes warm once its code is compiled, its replicas are current and its caches are
+ * loaded. The methods that record are confined to the node loop, and the others are thread-safe.
+ * See journal/warm-nodes.md.
  */
 public final class WarmUpState {
   /** The message with which a cold node refuses a session. */
@@ -13,6 +16,12 @@ public final class WarmUpState {
 
   /** The wait for the replicas and caches after the code is compiled. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** After a shorter absence, a node has applied a peak's log before its clients return. */
+  private static final long MIN_ABSENCE_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** A leader reports its peak within this time of a node's return. */
+  private static final long RETURN_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Enough for operators and probes, and too few to saturate interpreted code. */
   private static final int MAX_COLD_SESSION_COUNT = 16;
@@ -39,11 +48,20 @@ public final class WarmUpState {
   private volatile Phase phase = Phase.WARM;
   private volatile boolean limitsSessions;
 
-  /** Confined to {@link #recordProgress}. */
+  /** False for a node that skips its warm-up, which is never cold. */
+  private volatile boolean isEnabled;
+
   private long waitedNanos;
+
+  /** The last time at which the node ran and reached most others; null before the first. */
+  private @Nullable Long contactNanos;
+
+  /** When the last absence ended; null unless that was recently and the node stayed warm. */
+  private @Nullable Long returnNanos;
 
   /** Makes the node cold, and limits its sessions. Only a node that has not started may call it. */
   public void beginCompiling() {
+    isEnabled = true;
     limitsSessions = true;
     phase = Phase.COMPILING;
   }
@@ -58,9 +76,31 @@ public final class WarmUpState {
     limitsSessions = false;
   }
 
+  /** Must be called several times a second, so that a longer interval shows a pause. */
+  public void recordContact(long nowNanos, boolean reachesMostNodes) {
+    if (returnNanos != null && nowNanos - returnNanos > RETURN_NANOS) {
+      returnNanos = null;
+    }
+    if (reachesMostNodes) {
+      if (contactNanos != null && nowNanos - contactNanos >= MIN_ABSENCE_NANOS) {
+        returnNanos = nowNanos;
+      }
+      contactNanos = nowNanos;
+    }
+  }
+
+  /** Makes a node that has just returned cold, since another node serves the clients well. */
+  public void recordPeakElsewhere() {
+    if (isEnabled && returnNanos != null && phase == Phase.WARM) {
+      returnNanos = null;
+      waitedNanos = 0;
+      limitsSessions = true;
+      phase = Phase.CATCHING_UP;
+    }
+  }
+
   /**
    * Reports the state of the replicas and caches, {@code elapsedNanos} after the previous report.
-   * One thread may call it.
    */
   public void recordProgress(boolean isBehind, boolean isLoading, long elapsedNanos) {
     if (phase == Phase.CATCHING_UP || phase == Phase.LOADING) {

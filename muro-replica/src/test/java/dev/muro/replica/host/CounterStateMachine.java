@@ -25,6 +25,9 @@ final class CounterStateMachine implements ReplicaStateMachine {
   private boolean draining;
   private boolean closed;
 
+  /** While it is set, no entry is applied. */
+  boolean delaysEntries;
+
   CounterStateMachine(Replica replica) {
     this.replica = replica;
     state = new CounterState(replica.getStore(), replica.getGroupId());
@@ -44,6 +47,11 @@ final class CounterStateMachine implements ReplicaStateMachine {
     Bytes key = CounterState.decodeKey(command);
     assertThat(replica.getDescriptor().containsKey(key)).as("owns %s", key).isTrue();
     state.apply(index, command, batch);
+  }
+
+  @Override
+  public boolean mayApply(long index) {
+    return !delaysEntries;
   }
 
   @Override

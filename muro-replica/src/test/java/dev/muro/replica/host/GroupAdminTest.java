@@ -78,6 +78,23 @@ final class GroupAdminTest {
   }
 
   @Test
+  void transferLeaderWaitsUntilTheTargetHasAppliedItsLog() {
+    Replica leader =
+        cluster.getManager(locateRegion(0).leader().value()).findReplica(INITIAL_USER_GROUP);
+    CounterStateMachine target = cluster.getMachine(3, INITIAL_USER_GROUP);
+    target.delaysEntries = true;
+    cluster.runForSeconds(1);
+
+    CompletableFuture<Void> call = admin.transferLeader(INITIAL_USER_GROUP, new NodeId(3));
+    cluster.runForSeconds(2);
+    assertThat(leader.hasLease()).isTrue();
+
+    target.delaysEntries = false;
+    cluster.await(call);
+    assertThat(target.getReplica().hasLease()).isTrue();
+  }
+
+  @Test
   void opposingTransfersDoNotPassLeadershipBackAndForth() {
     Replica target = cluster.getManager(3).findReplica(INITIAL_USER_GROUP);
     CompletableFuture<Void> call = admin.transferLeader(INITIAL_USER_GROUP, new NodeId(3));

@@ -116,6 +116,10 @@ final class SimulatedCluster {
     return processes.get(new NodeId(node)).manager();
   }
 
+  CounterStateMachine getMachine(int node, GroupId groupId) {
+    return processes.get(new NodeId(node)).machines().get(groupId);
+  }
+
   GroupAdmin getAdmin(int node) {
     return getManager(node).getAdmin();
   }

@@ -41,6 +41,7 @@ public final class GroupServer implements ReplicaStateMachine {
   /** Empty while this replica leads. */
   private final MirrorFeeds standbyMirrors;
 
+  private final LeaderHandback handback;
   private @Nullable Leader leader;
   private boolean wakeScheduled;
 
@@ -61,6 +62,15 @@ public final class GroupServer implements ReplicaStateMachine {
             group.directReads().getCacheLoads(),
             new FollowerMirrorSource(group.replica()),
             () -> {});
+    handback = new LeaderHandback(group);
+  }
+
+  void runTick() {
+    if (leader != null) {
+      leader.runTick();
+    }
+    standbyMirrors.runTick();
+    handback.runTick();
   }
 
   MirrorFeeds getStandbyMirrors() {
@@ -145,6 +155,9 @@ public final class GroupServer implements ReplicaStateMachine {
   }
 
   private void passToLeader(Request.ToGroup request, Call call) {
+    if (request instanceof Request.Commit commit) {
+      handback.countCommit(commit.id().transaction().gateway());
+    }
     if (leader != null && leader.hasLease()) {
       leader.handleRequest(request, call);
     } else {

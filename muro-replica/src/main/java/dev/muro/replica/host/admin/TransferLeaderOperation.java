@@ -50,13 +50,9 @@ final class TransferLeaderOperation implements GroupOperation {
       return new Failed(Reason.UNAVAILABLE, "target " + target + " did not catch up");
     }
     // A backlog of large entries would outlast the transfer's timeout.
-    boolean hasBacklog =
-        replica.getAppliedIndex() < initialLastIndex
-            || replica.getRaftGroup().getFollowers().stream()
-                .anyMatch(
-                    follower ->
-                        follower.node().equals(target) && follower.matchIndex() < initialLastIndex);
-    started = !hasBacklog && replica.getRaftGroup().transferLeadership(target);
+    started =
+        replica.getAppliedIndex() >= initialLastIndex
+            && replica.tryTransferLeadership(target, initialLastIndex);
     return null;
   }
 }

@@ -552,6 +552,14 @@ public final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
+  public boolean tryTransferLeadership(NodeId target, long minAppliedIndex) {
+    return isLeader()
+        && getRaftGroup().getFollowers().stream()
+            .anyMatch(each -> each.node().equals(target) && each.appliedIndex() >= minAppliedIndex)
+        && getRaftGroup().transferLeadership(target);
+  }
+
+  @Override
   public long getTerm() {
     return getRaftGroup().getTerm();
   }

@@ -82,6 +82,7 @@ public final class Mirrors {
   public void loadForStandby(NodeId source, CacheLoadRequest request) {
     GroupRoute route = node.getLayout().locateKey(request.key());
     NodeId holder = SiteReads.findHolderInSite(node, route);
+    node.getControls().warmUp().recordPeakElsewhere();
     // The reads of a warm node's own clients start the mirror of a leader.
     boolean isUseful =
         holder == null || (source.equals(route.leader()) && node.getControls().warmUp().isCold());

@@ -260,6 +260,10 @@ public final class CacheLoads {
     }
   }
 
+  public StandbyReports getStandbyReports() {
+    return standbyReports;
+  }
+
   /** Returns whether a large span is being loaded. */
   public boolean isLoading() {
     return node.getMonotonicNanos() < loadingEndNanos;

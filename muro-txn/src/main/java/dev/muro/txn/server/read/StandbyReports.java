@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * follower that would succeed it, its predecessor, and at a peak the other nodes of their sites.
  * Confined to the node loop. See journal/warm-nodes.md.
  */
-final class StandbyReports {
+public final class StandbyReports {
   /** A failover is rare, so a standby prefers its own reads at a similar rate. */
   private static final double MIN_FACTOR = 0.25;
 
@@ -38,8 +38,12 @@ final class StandbyReports {
   /** Outlasts a restart. After a longer outage, the predecessor's copy has been replaced. */
   private static final long PREDECESSOR_NANOS = 300_000 * Timeouts.MILLISECOND;
 
-  /** The last leader that has reported a group's peak to this node. */
-  private record Predecessor(NodeId node, long expiryNanos) {}
+  /**
+   * The last leader that has reported a group's peak to this node.
+   *
+   * @param wasLost whether it has been unreachable since
+   */
+  private record Predecessor(NodeId node, long expiryNanos, boolean wasLost) {}
 
   private final NodeServices node;
   private final Map<GroupId, Predecessor> predecessors = new HashMap<>();
@@ -89,7 +93,8 @@ final class StandbyReports {
     if (load.isPeak()) {
       predecessors.put(
           node.getLayout().locateKey(load.key()).getGroupId(),
-          new Predecessor(leader, node.getMonotonicNanos() + PREDECESSOR_NANOS));
+          new Predecessor(leader, node.getMonotonicNanos() + PREDECESSOR_NANOS, false));
+      node.getControls().warmUp().recordPeakElsewhere();
       notifyNeighbors(load);
     }
   }
@@ -106,5 +111,20 @@ final class StandbyReports {
 
   void runTick() {
     predecessors.values().removeIf(each -> node.getMonotonicNanos() >= each.expiryNanos());
+    predecessors.replaceAll(
+        (_, each) ->
+            node.isReachable(each.node())
+                ? each
+                : new Predecessor(each.node(), each.expiryNanos(), true));
+  }
+
+  /** Returns the node that has failed or restarted while it led a peak of the group, or null. */
+  public @Nullable NodeId findLostPredecessor(GroupId groupId) {
+    Predecessor predecessor = predecessors.get(groupId);
+    return predecessor != null && predecessor.wasLost() ? predecessor.node() : null;
+  }
+
+  public void forgetPredecessor(GroupId groupId) {
+    predecessors.remove(groupId);
   }
 }
