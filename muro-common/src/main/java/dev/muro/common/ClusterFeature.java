@@ -17,7 +17,8 @@ public enum ClusterFeature {
   EVALUATED_WRITES(10, "log entries with evaluated rows"),
   COMMAND_BATCHES(10, "log entries with several commands"),
   STANDBY_MIRRORS(10, "mirrors of a follower"),
-  WARM_UP_STATUS(10, "the warm-up in a node's status");
+  WARM_UP_STATUS(10, "the warm-up in a node's status"),
+  READ_GUARDS(10, "guards for the reads of transaction blocks");
 
   private final int protocolVersion;
   private final String description;

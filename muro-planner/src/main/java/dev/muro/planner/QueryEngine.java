@@ -277,10 +277,20 @@ public final class QueryEngine implements AutoCloseable {
       KvSnapshot snapshot,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
-    List<@Nullable Object[]> rows = tryRunProgram(plan, snapshot, node.hints(), evaluation);
+    ResultCursor rows = tryRunProgram(plan, RoundReader.of(snapshot), evaluation);
     return rows != null
-        ? openAccountedCursor(rows)
+        ? rows
         : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
+  }
+
+  /**
+   * Returns the rows of {@code plan} in {@code reader}, or null unless a {@link ReadProgram}
+   * computes them.
+   */
+  public @Nullable ResultCursor tryRunProgram(
+      StatementPlan plan, RoundReader reader, EvaluationContext evaluation) {
+    List<@Nullable Object[]> rows = tryRunProgram(plan, reader, node.hints(), evaluation);
+    return rows == null ? null : openAccountedCursor(rows);
   }
 
   /**
@@ -399,7 +409,8 @@ public final class QueryEngine implements AutoCloseable {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     try {
-      List<@Nullable Object[]> found = tryRunProgram(plan, snapshot, hints, evaluation);
+      List<@Nullable Object[]> found =
+          tryRunProgram(plan, RoundReader.of(snapshot), hints, evaluation);
       if (found != null) {
         return found;
       }
@@ -434,9 +445,9 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private static @Nullable List<@Nullable Object[]> tryRunProgram(
-      StatementPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
+      StatementPlan plan, RoundReader reader, KeyHints hints, EvaluationContext evaluation) {
     ReadProgram program = plan.getReadProgram();
-    return program == null ? null : program.readRows(RoundReader.of(snapshot), hints, evaluation);
+    return program == null ? null : program.readRows(reader, hints, evaluation);
   }
 
   StatementExecution createExecution(

@@ -25,6 +25,7 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
+import dev.muro.table.delta.ScanFilter;
 import dev.muro.table.read.ColumnLocks;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
@@ -69,6 +70,7 @@ public final class StatementPlan {
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
   private final @Nullable ReadProgram readProgram;
+  private final boolean hasFilteredScan;
   private final ColumnLocks columnLocks;
 
   StatementPlan(
@@ -126,6 +128,9 @@ public final class StatementPlan {
                 && !effects.needsGateway()
             ? ReadProgram.compile(physical.root(), catalog)
             : null;
+    hasFilteredScan =
+        readProgram != null
+            && physical.operators().stream().anyMatch(each -> isFilteredScan(each.node()));
     this.shippablePlan =
         output == Output.ROWS
                 && modifier == null
@@ -360,6 +365,22 @@ public final class StatementPlan {
   /** Returns null unless another node could run the plan in fewer wide-area round trips. */
   @Nullable ShippablePlan getShippablePlan() {
     return shippablePlan;
+  }
+
+  /**
+   * Returns whether the operators would validate fewer rows than the read program, since only their
+   * scans carry a {@link ScanFilter}.
+   */
+  public boolean hasFilteredScan() {
+    return hasFilteredScan;
+  }
+
+  private static boolean isFilteredScan(PlanNode node) {
+    return node instanceof PlanNode.IndexSeek seek
+        && seek.access().keys().stream()
+            .anyMatch(key -> key.size() < seek.access().index().columns().size())
+        && ScanFilter.compile(seek.read().table(), seek.access().index(), seek.read().filter())
+            != null;
   }
 
   @Nullable ReadProgram getReadProgram() {

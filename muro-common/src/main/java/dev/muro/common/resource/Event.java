@@ -23,6 +23,15 @@ public enum Event {
 
   /** A mirror lacked a row of such a round. */
   MIRROR_MISSES,
+  /** A transaction block that began without the round to all leaders has needed it. */
+  FIXED_BLOCKS,
+
+  /** A write, split or leader change had to wait for the guards of a transaction block. */
+  GUARD_WAITS,
+
+  /** Such a block could not move to the round's timestamp, so its later reads may get 57P03. */
+  LOST_GUARDS,
+
   /** A transaction was refused because this node is overloaded. */
   OVERLOAD_REFUSALS
 }

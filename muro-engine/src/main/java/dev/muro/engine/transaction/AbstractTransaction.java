@@ -20,10 +20,12 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.planner.StatementPlan;
 import dev.muro.replica.GroupRoute;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
+import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
@@ -163,6 +165,35 @@ public abstract sealed class AbstractTransaction
             context.getCancellation()::throwIfCancelled);
   }
 
+  /** Runs a query that reads no table in a transaction that has read none. */
+  final ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
+    catalog.recordExecution(statement, context.getEvaluationContext());
+    return catalog.executeWithCurrentRelations(
+        statement,
+        () -> {
+          catalog.unpinCatalog();
+          return executeOnOwnSnapshot(statement, context);
+        });
+  }
+
+  /**
+   * Begins the snapshot of a block without a round. Returns null if {@code plan}, the first of the
+   * block, needs that round anyway, or if only the round can show that the catalog is current.
+   */
+  final @Nullable BlockSnapshot tryBeginBlockSnapshot(
+      CompiledStatement statement, StatementPlan plan) {
+    return options.isDeferrable()
+            || options.maxStaleness().isPositive()
+            || catalog.isSingleStatement()
+            || !catalog.isKnownCurrent()
+            || plan.getReadSpans().isEmpty()
+            || plan.needsFixedSnapshot()
+            || !plan.getCatalogTables().isEmpty()
+            || statement.hasUnfencedViews(plan)
+        ? null
+        : services.client().tryBeginBlockSnapshot(statement.getSchema().catalog().version());
+  }
+
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement bindStatement(PreparedStatement prepared) {
     return catalog.bindStatement((CompiledStatement) prepared);
@@ -236,15 +267,18 @@ public abstract sealed class AbstractTransaction
             services, EMPTY_QUERY, services.catalogStore().getCache().getCurrent());
     try {
       while (lacksSnapshot()) {
-        tryOpenSnapshot(bindStatement(query));
+        tryOpenSnapshot(bindStatement(query), null);
       }
     } catch (MuroException e) {
       throw translateError(e);
     }
   }
 
-  /** Opens the snapshot, or returns false if {@code statement} must be bound to a newer catalog. */
-  abstract boolean tryOpenSnapshot(CompiledStatement statement);
+  /**
+   * Opens the snapshot, which is {@code guarded} unless that is null. Returns false if {@code
+   * statement} must be bound to a newer catalog.
+   */
+  abstract boolean tryOpenSnapshot(CompiledStatement statement, @Nullable BlockSnapshot guarded);
 
   /** Returns whether the transaction locks what it reads, or reads a snapshot. */
   abstract boolean isLocking();

@@ -8,6 +8,7 @@ import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadPolicy;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
     long startNanos = services.clock().getMonotonicNanos();
     SchemaTransaction schemaChanges = owner.catalog.findChanges();
     try {
+      if (owner.isLocking()) {
+        owner.blockReads.recordReads();
+        owner.blockReads.releaseGuards();
+      }
       if (schemaChanges != null && !schemaChanges.isUndone()) {
         NestedAccess access = owner.resumeStatement();
         schemaChanges.dropTablesAtCommit(access.context());
@@ -47,7 +52,10 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
             schemaChanges.getBase().catalog(),
             schemaChanges.getSchema().catalog());
         schemaChanges.commit();
-      } else if (transaction != null) {
+      } else if (transaction != null
+          && (owner.isLocking()
+              || !owner.blockReads.isOpen()
+              || transaction.getReadOptions().policy() == ReadPolicy.LOCK)) {
         if (owner.isLocking()) {
           owner.analyticReads.addToReadSet(Duration.ZERO, CancellationScope::checkCancellation);
           owner.catalog.skipUnrelatedFences(transaction, null);

@@ -15,6 +15,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
 import dev.muro.schema.lease.CatalogLease;
+import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ProvenAge;
@@ -93,7 +94,8 @@ public final class ReadOnlyTransaction extends AbstractTransaction implements Ex
     boolean readsCatalog = hasUnfencedViews || !plan.getCatalogTables().isEmpty();
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
       catalog.requestTableLeases(statement);
-      if (!tryOpenSnapshot(statement, plan.getReadSpans(), readsCatalog)) {
+      if (!tryOpenSnapshot(
+          statement, tryBeginBlockSnapshot(statement, plan), plan.getReadSpans(), readsCatalog)) {
         return openCursor(bindStatement(statement), context);
       }
     } else if (snapshot != null
@@ -147,13 +149,19 @@ public final class ReadOnlyTransaction extends AbstractTransaction implements Ex
   }
 
   @Override
-  boolean tryOpenSnapshot(CompiledStatement statement) {
-    return tryOpenSnapshot(statement, List.of(), false);
+  boolean tryOpenSnapshot(CompiledStatement statement, @Nullable BlockSnapshot guarded) {
+    return tryOpenSnapshot(statement, guarded, List.of(), false);
   }
 
   private boolean tryOpenSnapshot(
-      CompiledStatement statement, List<Span> readSpans, boolean readsCatalog) {
-    KvSnapshot opened = createSnapshotChooser().openSnapshot(statement, readSpans, readsCatalog);
+      CompiledStatement statement,
+      @Nullable BlockSnapshot guarded,
+      List<Span> readSpans,
+      boolean readsCatalog) {
+    KvSnapshot opened =
+        guarded != null
+            ? guarded
+            : createSnapshotChooser().openSnapshot(statement, readSpans, readsCatalog);
     snapshot = opened;
     return catalog.openSnapshot(() -> opened, this::discardSnapshot);
   }

@@ -26,6 +26,7 @@ import dev.muro.planner.OwnCatalogSource;
 import dev.muro.planner.StatementPlan;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -57,6 +58,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   private final int attemptCount;
   final AnalyticReads analyticReads = new AnalyticReads(services.queries());
+  final BlockReads blockReads = new BlockReads(services);
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
   final ValidationLocks validationLocks = new ValidationLocks(services.snapshotConflicts());
   private final TransactionSavepoints savepoints =
@@ -149,7 +151,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
         return createResult(statement, startedAtNanos, executeWithoutTables(statement, context));
       }
       KvTransaction current = beginStatement(statement, context, policy);
-      if (opensSnapshot && !tryOpenSnapshot(statement)) {
+      if (opensSnapshot && !tryOpenSnapshot(statement, tryBeginBlockSnapshot(statement, plan))) {
         return execute(prepared, context);
       }
       boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
@@ -208,34 +210,28 @@ public final class ReadWriteTransaction extends AbstractTransaction
       KvTransaction current,
       boolean deferChecks,
       StatementContext context) {
-    return catalog.executeWithCurrentRelations(
-        statement,
-        () ->
-            (!isLocking && plan.isAnalyticQuery())
-                ? analyticReads.executeQuery(
-                    statement.getPlan(false, context.getEvaluationContext()),
-                    plan,
-                    current,
-                    createEvaluation(context),
-                    context.getCancellation()::throwIfCancelled)
-                : services
-                    .queries()
-                    .executeInTransaction(
+    ResultCursor rows =
+        isLocking ? null : blockReads.tryRunProgram(statement, createEvaluation(context));
+    return rows != null
+        ? rows
+        : catalog.executeWithCurrentRelations(
+            statement,
+            () ->
+                (!isLocking && plan.isAnalyticQuery())
+                    ? analyticReads.executeQuery(
+                        statement.getPlan(false, context.getEvaluationContext()),
                         plan,
                         current,
-                        deferChecks || deferredWrites != null,
                         createEvaluation(context),
-                        context.getCancellation()::throwIfCancelled));
-  }
-
-  private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
-    catalog.recordExecution(statement, context.getEvaluationContext());
-    return catalog.executeWithCurrentRelations(
-        statement,
-        () -> {
-          catalog.unpinCatalog();
-          return executeOnOwnSnapshot(statement, context);
-        });
+                        context.getCancellation()::throwIfCancelled)
+                    : services
+                        .queries()
+                        .executeInTransaction(
+                            plan,
+                            current,
+                            deferChecks || deferredWrites != null,
+                            createEvaluation(context),
+                            context.getCancellation()::throwIfCancelled));
   }
 
   @Override
@@ -244,13 +240,14 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
-  boolean tryOpenSnapshot(CompiledStatement statement) {
+  boolean tryOpenSnapshot(CompiledStatement statement, @Nullable BlockSnapshot guarded) {
     KvTransaction current = beginAccess(statement, ReadPolicy.SNAPSHOT);
     return catalog.openSnapshot(
-        () -> Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction);
+        () -> blockReads.openSnapshot(current, guarded), this::discardUnusedTransaction);
   }
 
   private void discardUnusedTransaction() {
+    blockReads.close();
     Optional.ofNullable(transaction).ifPresent(KvTransaction::rollback);
     transaction = null;
     savepoints.setTransaction(null);
@@ -332,12 +329,14 @@ public final class ReadWriteTransaction extends AbstractTransaction
     if (policy == ReadPolicy.LOCK) {
       validationLocks.beginStatement(statement);
       temporaryWrites.beginStatement(statement, current.getPrivateScope());
+      blockReads.releaseUnneededGuards();
     }
     return current;
   }
 
   /** Continues the latest statement, with locking reads at the leaders. */
   NestedAccess resumeStatement() {
+    blockReads.recordReads();
     requireNonNull(transaction)
         .setReadOptions(transaction.getReadOptions().withPolicy(ReadPolicy.LOCK).withLeases(false));
     return new NestedAccess(this, transaction, requireNonNull(lastContext));
@@ -348,6 +347,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
       transaction =
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
       savepoints.setTransaction(transaction);
+    }
+    if (policy == ReadPolicy.LOCK) {
+      blockReads.recordReads();
     }
     transaction.setReadOptions(transaction.getReadOptions().withPolicy(policy).withLeases(false));
     catalog.recordAccess(statement, transaction, policy == ReadPolicy.LOCK);
@@ -550,6 +552,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   /** Releases all that the transaction holds, and undoes it unless its commit was sent. */
   void releaseResources() {
+    blockReads.close();
     if (transaction != null) {
       transaction.rollback();
     }

@@ -232,7 +232,7 @@ final class TransactionCatalog {
       KvSnapshot snapshot = opener.get();
       return registration == null
           || protectSnapshot(
-              snapshot, registration.protectSnapshot(snapshot.getTimestamp()), reset);
+              snapshot, registration.protectSnapshot(snapshot.getPresentTimestamp()), reset);
     } catch (MuroException e) {
       if (e.getSqlState() == SqlState.QUERY_CANCELED) {
         reset.run();
@@ -253,7 +253,7 @@ final class TransactionCatalog {
     if (isSingleStatement) {
       return true;
     }
-    boolean hasNewerCatalog = announcedVersion > version && tryAwaitVersion(announcedVersion);
+    boolean hasNewerCatalog = announcedVersion > version && store.tryAwaitVersion(announcedVersion);
     GroupUnavailableException readFailure = null;
     if (!hasNewerCatalog && snapshot.getFencedVersion() > version) {
       // A node that was unreachable has missed the announcement.
@@ -271,19 +271,6 @@ final class TransactionCatalog {
     }
     state = new AtSnapshot(leased.schema(), leased.requiredVersion(), snapshot, readFailure);
     return true;
-  }
-
-  /** Returns false if the system group is unavailable, which a stale snapshot must not need. */
-  private boolean tryAwaitVersion(long version) {
-    try {
-      store.awaitVersion(version);
-      return true;
-    } catch (MuroException e) {
-      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
-        throw e;
-      }
-      return false;
-    }
   }
 
   /** Returns why the catalog of the snapshot is missing, which a fence's rejection then means. */
@@ -333,7 +320,10 @@ final class TransactionCatalog {
     if (version.state() == Future.State.SUCCESS && version.resultNow().equals(EXACT.resultNow())) {
       return statement;
     }
-    // A change that this read misses commits above the timestamp that is already chosen.
+    // A change that this read misses commits above the timestamp, which must be fixed before.
+    if (state instanceof AtSnapshot current) {
+      current.snapshot().requireConfirmed(List.of());
+    }
     store.refreshCache();
     CompiledStatement exact = bindToSnapshotCatalog(statement);
     state = ((Pinned) state).withRequiredVersion(EXACT);
@@ -521,6 +511,10 @@ final class TransactionCatalog {
       throw new RetryTransactionException(
           "the system catalog changed after the transaction read it");
     }
+  }
+
+  boolean isKnownCurrent() {
+    return state.isKnownCurrent();
   }
 
   boolean isSingleStatement() {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     so constraint checks may wait for the commit, which then reports a violation by throwing
  *     {@link RetryTransactionException}; never true for COPY or in a replay
  * @param maxStaleness the session's {@code muro.max_staleness}; zero unless {@code readOnly}
+ * @param isDeferrable whether its snapshot must delay no writer, and so waits for the round to all
+ *     leaders
  * @param previousAttempt in a replay, the failed attempt, which is already finished
  */
 public record TransactionOptions(
@@ -24,10 +26,35 @@ public record TransactionOptions(
     boolean singleStatement,
     boolean mayDeferChecks,
     Duration maxStaleness,
+    boolean isDeferrable,
     @Nullable EngineTransaction previousAttempt) {
+  /** Creates the options of a transaction that is not deferrable. */
+  public TransactionOptions(
+      boolean readOnly,
+      boolean mayStayReadOnly,
+      boolean singleStatement,
+      boolean mayDeferChecks,
+      Duration maxStaleness,
+      @Nullable EngineTransaction previousAttempt) {
+    this(
+        readOnly,
+        mayStayReadOnly,
+        singleStatement,
+        mayDeferChecks,
+        maxStaleness,
+        false,
+        previousAttempt);
+  }
+
   /** Returns these options without the reference to the failed attempt. */
   public TransactionOptions withoutPreviousAttempt() {
     return new TransactionOptions(
-        readOnly, mayStayReadOnly, singleStatement, mayDeferChecks, maxStaleness, null);
+        readOnly,
+        mayStayReadOnly,
+        singleStatement,
+        mayDeferChecks,
+        maxStaleness,
+        isDeferrable,
+        null);
   }
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes the statements that need no engine: transaction control, SET, SHOW and the like. */
 final class SessionCommands {
+  private static final List<String> TRANSACTION_MODES =
+      List.of(Settings.TRANSACTION_READ_ONLY, Settings.TRANSACTION_DEFERRABLE);
+
   private final TransactionController transactions;
   private final SessionObjects objects;
   private final ClientNotifier notifier;
@@ -127,6 +130,7 @@ final class SessionCommands {
     transactions.getStartTime();
     transactions.setState(transactions.getState().withStatus(SessionState.Status.IN_BLOCK));
     setReadOnly(begin.modes().readOnly());
+    setDeferrable(begin.modes().isDeferrable());
     return begin.commandTag();
   }
 
@@ -147,14 +151,33 @@ final class SessionCommands {
 
   private void setTransactionModes(Statement.SetTransaction set) {
     Boolean readOnly = set.modes().readOnly();
+    Boolean isDeferrable = set.modes().isDeferrable();
     if (!set.sessionDefault()) {
       if (!batch.isInMultiStatementQuery()) {
         warnOutsideBlock("SET TRANSACTION can only be used in transaction blocks");
       }
       setReadOnly(readOnly);
-    } else if (readOnly != null) {
+      setDeferrable(isDeferrable);
+      return;
+    }
+    if (readOnly != null) {
       setVariable(Settings.DEFAULT_READ_ONLY, readOnly.toString(), false);
     }
+    if (isDeferrable != null) {
+      setVariable(Settings.DEFAULT_DEFERRABLE, isDeferrable.toString(), false);
+    }
+  }
+
+  private void setDeferrable(@Nullable Boolean isDeferrable) {
+    if (isDeferrable == null) {
+      return;
+    }
+    if (transactions.hasEngineTransaction()) {
+      throw new MuroException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+    }
+    transactions.setState(transactions.getState().withDeferrable(isDeferrable));
   }
 
   private void setReadOnly(@Nullable Boolean readOnly) {
@@ -187,6 +210,8 @@ final class SessionCommands {
                 local);
     if (name.equals(Settings.TRANSACTION_READ_ONLY)) {
       setReadOnly(changed.settings().getValue(name).equals("on"));
+    } else if (name.equals(Settings.TRANSACTION_DEFERRABLE)) {
+      setDeferrable(changed.settings().getValue(name).equals("on"));
     } else {
       transactions.setState(changed);
     }
@@ -256,10 +281,12 @@ final class SessionCommands {
   /** Returns the settings for {@code current_setting}, with the transaction's access mode. */
   Map<String, String> getVariables() {
     Map<String, String> values = transactions.getState().settings().getValues();
-    String readOnly = getVariable(Settings.TRANSACTION_READ_ONLY);
-    if (!readOnly.equals(values.get(Settings.TRANSACTION_READ_ONLY))) {
-      values = new HashMap<>(values);
-      values.put(Settings.TRANSACTION_READ_ONLY, readOnly);
+    for (String mode : TRANSACTION_MODES) {
+      String value = getVariable(mode);
+      if (!value.equals(values.get(mode))) {
+        values = new HashMap<>(values);
+        values.put(mode, value);
+      }
     }
     return values;
   }
@@ -267,6 +294,7 @@ final class SessionCommands {
   String getVariable(String name) {
     return switch (name) {
       case Settings.READ_TIMESTAMP -> notifier.getReadTimestamp();
+      case Settings.TRANSACTION_DEFERRABLE -> transactions.getState().isDeferrable() ? "on" : "off";
       case Settings.TRANSACTION_READ_ONLY -> transactions.getState().readOnly() ? "on" : "off";
       default -> transactions.getState().settings().getValue(name);
     };

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 record SessionState(
     Status status,
     boolean readOnly,
+    boolean isDeferrable,
     Settings settings,
     Settings settingsAfterCommit,
     Settings settingsAfterRollback,
@@ -43,7 +44,13 @@ record SessionState(
   /** Returns the state between transactions. */
   static SessionState createIdle(Settings settings) {
     return new SessionState(
-        Status.NO_BLOCK, settings.isDefaultReadOnly(), settings, settings, settings, null);
+        Status.NO_BLOCK,
+        settings.isDefaultReadOnly(),
+        settings.isDefaultDeferrable(),
+        settings,
+        settings,
+        settings,
+        null);
   }
 
   /** Returns whether the transaction is read-only, and no savepoint can restore another mode. */
@@ -53,12 +60,35 @@ record SessionState(
 
   SessionState withStatus(Status newStatus) {
     return new SessionState(
-        newStatus, readOnly, settings, settingsAfterCommit, settingsAfterRollback, savepoint);
+        newStatus,
+        readOnly,
+        isDeferrable,
+        settings,
+        settingsAfterCommit,
+        settingsAfterRollback,
+        savepoint);
   }
 
   SessionState withReadOnly(boolean newReadOnly) {
     return new SessionState(
-        status, newReadOnly, settings, settingsAfterCommit, settingsAfterRollback, savepoint);
+        status,
+        newReadOnly,
+        isDeferrable,
+        settings,
+        settingsAfterCommit,
+        settingsAfterRollback,
+        savepoint);
+  }
+
+  SessionState withDeferrable(boolean newDeferrable) {
+    return new SessionState(
+        status,
+        readOnly,
+        newDeferrable,
+        settings,
+        settingsAfterCommit,
+        settingsAfterRollback,
+        savepoint);
   }
 
   /** Applies {@code change} until the end of the transaction if {@code local}, else beyond it. */
@@ -66,6 +96,7 @@ record SessionState(
     return new SessionState(
         status,
         readOnly,
+        isDeferrable,
         change.apply(settings),
         local ? settingsAfterCommit : change.apply(settingsAfterCommit),
         settingsAfterRollback,
@@ -77,6 +108,7 @@ record SessionState(
     return new SessionState(
         status,
         earlier.readOnly,
+        earlier.isDeferrable,
         earlier.settings.withNamesOf(settings),
         earlier.settingsAfterCommit,
         settingsAfterRollback,
@@ -85,6 +117,12 @@ record SessionState(
 
   SessionState withSavepoint(@Nullable Savepoint newSavepoint) {
     return new SessionState(
-        status, readOnly, settings, settingsAfterCommit, settingsAfterRollback, newSavepoint);
+        status,
+        readOnly,
+        isDeferrable,
+        settings,
+        settingsAfterCommit,
+        settingsAfterRollback,
+        newSavepoint);
   }
 }

@@ -125,6 +125,7 @@ final class TransactionLookahead {
             && !changesTimeout
             && !needsImmediateChecks,
         readOnly ? state.settings().getMaxStaleness() : Duration.ZERO,
+        state.readOnly() && state.isDeferrable(),
         previousAttempt);
   }
 
@@ -133,7 +134,14 @@ final class TransactionLookahead {
       SessionState state, @Nullable EngineTransaction previousAttempt) {
     boolean readOnly = cannotWrite(state);
     Duration maxStaleness = readOnly ? state.settings().getMaxStaleness() : Duration.ZERO;
-    return new TransactionOptions(readOnly, true, false, false, maxStaleness, previousAttempt);
+    return new TransactionOptions(
+        readOnly,
+        true,
+        false,
+        false,
+        maxStaleness,
+        state.readOnly() && state.isDeferrable(),
+        previousAttempt);
   }
 
   /** A read-only transaction may write to temporary tables, unless it may read stale data. */

@@ -23,6 +23,7 @@ final class SettingDefinitions {
           defineReported("application_name", "", (_, value) -> value),
           defineReported("client_encoding", "UTF8", SettingValues::normalizeEncoding),
           defineReported("DateStyle", "ISO, MDY", SettingValues::normalizeDateStyle),
+          define(Settings.DEFAULT_DEFERRABLE, "off", SettingValues::normalizeBoolean),
           defineReported(Settings.DEFAULT_READ_ONLY, "off", SettingValues::normalizeBoolean),
           defineReported("in_hot_standby", "off", null),
           defineReported("integer_datetimes", "on", null),
@@ -87,6 +88,7 @@ final class SettingDefinitions {
           define(Settings.STATEMENT_TIMEOUT, "0", SettingValues::normalizeDuration),
           // Every commit is synchronous, which satisfies each of these levels.
           define("synchronous_commit", "on", SettingDefinitions::normalizeCommitLevel),
+          define(Settings.TRANSACTION_DEFERRABLE, "off", SettingValues::normalizeBoolean),
           define("transaction_isolation", SERIALIZABLE, SettingDefinitions::normalizeIsolation),
           define(Settings.TRANSACTION_READ_ONLY, "off", SettingValues::normalizeBoolean));
 

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Settings {
   public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
   public static final String TRANSACTION_READ_ONLY = "transaction_read_only";
+  public static final String DEFAULT_DEFERRABLE = "default_transaction_deferrable";
+  public static final String TRANSACTION_DEFERRABLE = "transaction_deferrable";
   public static final String READ_TIMESTAMP = "muro.read_timestamp";
 
   static final String CLIENT_MIN_MESSAGES = "client_min_messages";
@@ -53,6 +55,7 @@ public final class Settings {
   private final int statementTimeoutMillis;
   private final int idleInTransactionTimeoutMillis;
   private final boolean isDefaultReadOnly;
+  private final boolean isDefaultDeferrable;
   private final boolean confirmsReads;
 
   private Settings(Map<String, String> values) {
@@ -65,6 +68,7 @@ public final class Settings {
     this.statementTimeoutMillis = getMillis(STATEMENT_TIMEOUT);
     this.idleInTransactionTimeoutMillis = getMillis(IDLE_IN_TRANSACTION_TIMEOUT);
     this.isDefaultReadOnly = getValue(DEFAULT_READ_ONLY).equals("on");
+    this.isDefaultDeferrable = getValue(DEFAULT_DEFERRABLE).equals("on");
   }
 
   /** Returns the defaults, with {@code overrides} that are not validated and may add parameters. */
@@ -265,6 +269,10 @@ public final class Settings {
   /** Returns the timeout, or zero for none. */
   public Duration getLockTimeout() {
     return lockTimeout;
+  }
+
+  public boolean isDefaultDeferrable() {
+    return isDefaultDeferrable;
   }
 
   public boolean confirmsReads() {

@@ -3,6 +3,7 @@ package dev.muro.schema.rewrite;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.jobs.Timers;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
@@ -87,5 +88,15 @@ public record RewriteContext(
   boolean haveDisksSpareSpace() {
     return countTransactions(new RewriteProtocol.CountFullDisks()).stream()
         .allMatch(node -> node.affectedCount() == 0);
+  }
+
+  /**
+   * A fence of {@code spans} can spare the snapshot of a block only once its timestamp is fixed.
+   */
+  CompletableFuture<RewriteProtocol.Response> includeBlocks(
+      TransactionCounts counts, List<Span> spans) {
+    return spans.isEmpty()
+        ? CompletableFuture.completedFuture(counts)
+        : client.fixBlockSnapshots().thenApply(counts::raiseTimestamp);
   }
 }

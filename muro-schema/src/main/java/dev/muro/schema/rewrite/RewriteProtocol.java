@@ -35,7 +35,11 @@ public final class RewriteProtocol {
 
   /** {@code snapshotTimestamp} is the highest that a registered transaction has had at the node. */
   public record TransactionCounts(OpenTransactions.Counts counts, long snapshotTimestamp)
-      implements Response {}
+      implements Response {
+    TransactionCounts raiseTimestamp(long timestamp) {
+      return new TransactionCounts(counts, Math.max(snapshotTimestamp, timestamp));
+    }
+  }
 
   /**
    * Requests the pass of the phase that began at {@code phaseVersion}. A read-only pass reads at

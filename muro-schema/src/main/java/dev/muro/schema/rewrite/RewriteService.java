@@ -553,7 +553,7 @@ public final class RewriteService implements LayoutRewriter {
     return switch (request) {
       case RewriteProtocol.AnnounceFence fence -> {
         store.recordFence(fence.version());
-        yield CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
+        yield context.includeBlocks(openTransactions.recordAnnouncement(fence), fence.spans());
       }
       case RewriteProtocol.CountUsers(List<Span> spans) ->
           runBlocking(
@@ -569,10 +569,11 @@ public final class RewriteService implements LayoutRewriter {
                       new OpenTransactions.Counts(hasSpareSpace() ? 0 : 1, 0), 0));
       case CountTransactions count ->
           runBlocking(
-              () -> {
-                store.awaitVersion(count.endVersion());
-                return openTransactions.countTransactions(count);
-              });
+                  () -> {
+                    store.awaitVersion(count.endVersion());
+                    return openTransactions.countTransactions(count);
+                  })
+              .thenCompose(counts -> context.includeBlocks(counts, count.spans()));
     };
   }
 

@@ -460,4 +460,17 @@ public final class CatalogStore {
   private static StoredCatalog decodeCatalog(@Nullable Bytes value) {
     return value == null ? StoredCatalog.EMPTY : StoredCatalog.decode(value);
   }
+
+  /** Like {@link #awaitVersion}, but returns false if the system group is unavailable. */
+  public boolean tryAwaitVersion(long version) {
+    try {
+      awaitVersion(version);
+      return true;
+    } catch (MuroException e) {
+      if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+        throw e;
+      }
+      return false;
+    }
+  }
 }

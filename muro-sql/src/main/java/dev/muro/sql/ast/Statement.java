@@ -308,7 +308,10 @@ public sealed interface Statement {
    *
    * @param isolationLevel in lower case, such as "read committed"
    */
-  record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean readOnly) {}
+  record TransactionModes(
+      @Nullable String isolationLevel,
+      @Nullable Boolean readOnly,
+      @Nullable Boolean isDeferrable) {}
 
   /**
    * BEGIN or START TRANSACTION.

@@ -59,6 +59,7 @@ final class SessionParser {
   private Statement.TransactionModes parseTransactionModes() {
     String isolationLevel = null;
     Boolean readOnly = null;
+    Boolean isDeferrable = null;
     while (!tokens.isAtStatementEnd()) {
       if (tokens.accept("isolation", "level")) {
         isolationLevel = parseIsolationLevel();
@@ -67,13 +68,12 @@ final class SessionParser {
       } else if (tokens.accept("read", "write")) {
         readOnly = false;
       } else {
-        // A read-only transaction never aborts, which is all that DEFERRABLE promises.
-        tokens.accept("not");
+        isDeferrable = !tokens.accept("not");
         tokens.expect("deferrable");
       }
       tokens.accept(",");
     }
-    return new Statement.TransactionModes(isolationLevel, readOnly);
+    return new Statement.TransactionModes(isolationLevel, readOnly, isDeferrable);
   }
 
   private String parseIsolationLevel() {

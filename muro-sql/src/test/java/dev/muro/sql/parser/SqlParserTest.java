@@ -27,14 +27,15 @@ class SqlParserTest {
     assertThat(
             SqlParser.parse(
                 """
-                START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; COMMIT WORK; ABORT;
+                START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY DEFERRABLE; COMMIT WORK; ABORT;
                 SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE
                 """))
         .containsExactly(
-            new Statement.Begin(new TransactionModes("repeatable read", true), "START TRANSACTION"),
+            new Statement.Begin(
+                new TransactionModes("repeatable read", true, true), "START TRANSACTION"),
             new Statement.Commit(),
             new Statement.Rollback(),
-            new Statement.SetTransaction(new TransactionModes(null, false), true));
+            new Statement.SetTransaction(new TransactionModes(null, false, null), true));
   }
 
   @Test

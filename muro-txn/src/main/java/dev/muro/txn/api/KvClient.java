@@ -75,6 +75,22 @@ public interface KvClient {
   }
 
   /**
+   * Begins the snapshot of a transaction block without a trip. Returns null if the caller must use
+   * {@link #beginFixedSnapshot} instead, as it must for confirmed reads.
+   */
+  default @Nullable BlockSnapshot tryBeginBlockSnapshot(long schemaVersion) {
+    return null;
+  }
+
+  /**
+   * Completes once each of this node's present {@link BlockSnapshot}s is fixed or reads no more,
+   * with a timestamp at or above those of all that are fixed.
+   */
+  default CompletableFuture<Long> fixBlockSnapshots() {
+    return CompletableFuture.completedFuture(0L);
+  }
+
+  /**
    * Begins a snapshot that is fresh for {@code spans} and never restarts, in one parallel round to
    * their leaders. An unreachable group fails only the reads that touch it. Reads may run
    * concurrently.

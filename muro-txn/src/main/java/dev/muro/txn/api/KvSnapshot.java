@@ -13,6 +13,11 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
    */
   long getTimestamp();
 
+  /** Like {@link #getTimestamp}, but leaves that of a {@link BlockSnapshot} free to rise. */
+  default long getPresentTimestamp() {
+    return getTimestamp();
+  }
+
   /**
    * Returns the wall time that a stale snapshot reports. It has every update that was acknowledged
    * before that time. This is its timestamp, unless wrong wall clocks have left timestamps ahead of

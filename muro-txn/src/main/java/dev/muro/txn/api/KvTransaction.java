@@ -151,4 +151,20 @@ public interface KvTransaction extends WriteSet, LockingReader, ExplicitLocks {
   default boolean mayUseKeysIn(List<Span> spans) {
     return true;
   }
+
+  /**
+   * Makes {@code snapshot} that of {@link ReadPolicy#SNAPSHOT}. It must precede all other calls
+   * that read or write. The caller closes it, and releases its guards before {@link #commit}.
+   */
+  default void adoptSnapshot(BlockSnapshot snapshot) {
+    throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
+  }
+
+  /**
+   * Counts {@code requests} as read, for which the adopted snapshot has returned {@code results}.
+   */
+  default CompletableFuture<Void> recordSnapshotReads(
+      List<ReadRequest> requests, List<ReadResult> results) {
+    throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
+  }
 }

@@ -3,6 +3,7 @@ package dev.muro.txn.api;
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.storage.cache.TailDependencies;
 import dev.muro.storage.cache.TailShape;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,15 @@ public sealed interface ReadRequest {
     /** Returns the span, or all keys on which the {@link #tail} depends. */
     public List<Span> listSpans() {
       return tail == null ? List.of(span) : tail.listParentSpans(span.start());
+    }
+
+    /** Returns the keys that decide which rows the tail {@code result} has. */
+    public List<Span> listTailSpans(ReadResult result) {
+      List<KeyValue> rows = result.rows();
+      return tail == null || rows.size() < tail.rowCount()
+          ? listSpans()
+          : TailDependencies.listSpansUpTo(
+              tail, span.start(), rows.getLast().key(), rows.getLast().value());
     }
   }
 }

@@ -171,6 +171,26 @@ final class FixedSnapshot extends Snapshot {
     }
   }
 
+  /** Like {@link #read}, but off the node loop if the keys have no newer version. */
+  CompletableFuture<List<ReadResult>> readDirectlyFirst(List<ReadRequest> reads) {
+    CompletableFuture<List<ReadResult>> result = new CompletableFuture<>();
+    gateway
+        .node()
+        .getDirectReader()
+        .readOnCaller(
+            reads,
+            schemaVersion,
+            timestamp,
+            rows -> {
+              if (rows == null) {
+                GatewayContext.forwardResult(read(reads), result);
+              } else {
+                result.complete(rows.results());
+              }
+            });
+    return result;
+  }
+
   /** Replaces this unused snapshot by a copy whose timestamp is at least {@code minimum}. */
   FixedSnapshot raiseTimestamp(long minimum) {
     close();

@@ -1,9 +1,11 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +104,11 @@ public final class Gateway implements KvClient {
   /** See {@link dev.muro.txn.LockInspector#visitTransactions}. */
   public void visitTransactions(BiConsumer<TransactionId, BooleanSupplier> visitor) {
     context.registry().visitTransactions(visitor);
+  }
+
+  /** Serves {@link Request.AwaitGuardRelease}. Confined to the node loop. */
+  public void awaitGuardRelease(TransactionId block, Consumer<Response> reply) {
+    context.guards().awaitRelease(block, reply);
   }
 
   /** Runs the periodic work. Confined to the node loop. */
@@ -177,6 +185,20 @@ public final class Gateway implements KvClient {
   @Override
   public RoundReader beginDirectSnapshot(long schemaVersion) {
     return new DirectSnapshot(context, schemaVersion);
+  }
+
+  @Override
+  public @Nullable BlockSnapshot tryBeginBlockSnapshot(long schemaVersion) {
+    GatewayContext caller = createContext();
+    return caller.deadline().needsCompleteSnapshot()
+            || !context.node().isActive(ClusterFeature.READ_GUARDS)
+        ? null
+        : context.guards().beginSnapshot(caller, schemaVersion);
+  }
+
+  @Override
+  public CompletableFuture<Long> fixBlockSnapshots() {
+    return context.guards().fixSnapshots();
   }
 
   @Override
@@ -266,16 +288,7 @@ public final class Gateway implements KvClient {
   public KvClient withoutSampling() {
     return new Gateway(
         transformer,
-        new GatewayContext(
-            context.node(),
-            context.caller(),
-            context.resolver(),
-            context.registry(),
-            context.directCommits(),
-            context.clusterSnapshots(),
-            WorkloadObserver.NONE,
-            context.spillArea(),
-            new StatementDeadline()),
+        context.withoutSampling().withDeadline(new StatementDeadline()),
         sessionDeadlines);
   }
 

@@ -40,6 +40,7 @@ record GatewayContext(
     ActivityRegistry registry,
     DirectCommits directCommits,
     ClusterSnapshots clusterSnapshots,
+    GuardClient guards,
     WorkloadObserver observer,
     SpillArea spillArea,
     StatementDeadline deadline) {
@@ -58,6 +59,7 @@ record GatewayContext(
         registry,
         new DirectCommits(node, caller, registry),
         new ClusterSnapshots(),
+        new GuardClient(node),
         observer,
         spillArea,
         new StatementDeadline());
@@ -72,9 +74,25 @@ record GatewayContext(
         registry,
         directCommits,
         clusterSnapshots,
+        guards,
         observer,
         spillArea,
         ownDeadline);
+  }
+
+  /** Returns this context for work that the observer must not see. */
+  GatewayContext withoutSampling() {
+    return new GatewayContext(
+        node,
+        caller,
+        resolver,
+        registry,
+        directCommits,
+        clusterSnapshots,
+        guards,
+        WorkloadObserver.NONE,
+        spillArea,
+        deadline);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */
@@ -192,5 +210,14 @@ record GatewayContext(
             node.schedule(Timeouts.MILLISECOND, () -> repeatUntilDone(result, action));
           }
         });
+  }
+
+  /** Returns {@code result}, which gets {@code value} unless it is done in time. Thread-safe. */
+  <T> CompletableFuture<T> completeOnTimeout(
+      CompletableFuture<T> result, T value, long timeoutNanos) {
+    if (!result.isDone()) {
+      node.execute(() -> node.schedule(timeoutNanos, () -> result.complete(value)));
+    }
+    return result;
   }
 }

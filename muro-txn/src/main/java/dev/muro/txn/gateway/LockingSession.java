@@ -50,7 +50,7 @@ final class LockingSession {
   private final ReadSet readSet;
   private final ReservedDeltas reservations = new ReservedDeltas();
   private final ReservedConditions conditions = new ReservedConditions();
-  private final TransactionSnapshot snapshot;
+  final TransactionSnapshot snapshot;
   final UncommittedKeys uncommittedKeys = new UncommittedKeys();
   private volatile ReadOptions options = ReadOptions.DEFAULT;
   private boolean holdsContendedLock;

@@ -357,7 +357,11 @@ final class ReadSet {
     for (int index = 0; index < requests.size(); index++) {
       ReadResult result = results.get(index);
       ReadRequest request = requests.get(index);
-      if (result.resumeSpan() != null && request instanceof ReadRequest.Scan scan) {
+      if (result.isTail() && request instanceof ReadRequest.Scan scan) {
+        scan.listTailSpans(result)
+            .forEach(span -> ranges.add(new ReadRange(KeyRange.ofSpan(span), null)));
+        result.rows().forEach(row -> ranges.add(new ReadRange(KeyRange.ofKey(row.key()), null)));
+      } else if (result.resumeSpan() != null && request instanceof ReadRequest.Scan scan) {
         Span span = scan.getReadSpan(result);
         if (!span.isEmpty()) {
           ranges.add(new ReadRange(KeyRange.ofSpan(span), scan.filter()));

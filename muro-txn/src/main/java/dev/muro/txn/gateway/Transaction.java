@@ -9,6 +9,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.Layout;
+import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.DeltaDeclinedException;
@@ -28,7 +29,6 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Write;
-import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -207,12 +207,8 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Boolean> tryConfirmReads(Duration timeout) {
-    CompletableFuture<Boolean> isConfirmed = KvTransaction.super.tryConfirmReads(timeout);
-    if (!isConfirmed.isDone()) {
-      NodeServices node = gateway.node();
-      node.execute(() -> node.schedule(timeout.toNanos(), () -> isConfirmed.complete(false)));
-    }
-    return isConfirmed;
+    return gateway.completeOnTimeout(
+        KvTransaction.super.tryConfirmReads(timeout), false, timeout.toNanos());
   }
 
   private void adoptLockTimeout() {
@@ -470,6 +466,18 @@ final class Transaction implements KvTransaction {
     return ended.get()
         ? CompletableFuture.failedFuture(LockingSession.createCancellation())
         : submitRead(() -> session.shareSnapshot(spans, filteredSpans));
+  }
+
+  @Override
+  public void adoptSnapshot(BlockSnapshot snapshot) {
+    session.snapshot.adoptBlock(snapshot);
+  }
+
+  @Override
+  public CompletableFuture<Void> recordSnapshotReads(
+      List<ReadRequest> reads, List<ReadResult> results) {
+    started = true;
+    return runOnLoop(() -> session.snapshot.recordReads(reads, results));
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.muro.txn.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
@@ -21,10 +24,29 @@ final class TransactionSnapshot {
   private final ReadSet readSet;
   private @Nullable CompletableFuture<FixedSnapshot> opened;
 
+  /** Replaces {@link #opened}. */
+  private volatile @Nullable BlockSnapshot block;
+
   TransactionSnapshot(GatewayContext gateway, LockOwner owner, ReadSet readSet) {
     this.gateway = gateway;
     this.owner = owner;
     this.readSet = readSet;
+  }
+
+  /** Thread-safe. */
+  void adoptBlock(BlockSnapshot snapshot) {
+    block = snapshot;
+  }
+
+  /** A later, higher timestamp of {@link #block} is valid for the earlier reads too. */
+  void recordReads(List<ReadRequest> requests, List<ReadResult> results) {
+    owner.assignPriority();
+    readSet.recordSnapshotRead(
+        ReadSet.listReadRanges(requests, results), requireNonNull(block).getPresentTimestamp());
+  }
+
+  private <T> CompletableFuture<T> continueOnLoop(CompletableFuture<T> future) {
+    return future.handleAsync((_, _) -> true, gateway.node()::execute).thenCompose(_ -> future);
   }
 
   private CompletableFuture<FixedSnapshot> open() {
@@ -51,6 +73,15 @@ final class TransactionSnapshot {
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+    BlockSnapshot adopted = block;
+    if (adopted != null) {
+      return continueOnLoop(adopted.read(requests))
+          .thenApply(
+              results -> {
+                recordReads(requests, results);
+                return results;
+              });
+    }
     return open()
         .thenCompose(
             snapshot ->
@@ -66,7 +97,9 @@ final class TransactionSnapshot {
 
   /** Returns the snapshot for any reads within {@code spans}. */
   CompletableFuture<KvSnapshot> share(List<Span> spans, List<FilteredSpan> filteredSpans) {
-    return open()
+    BlockSnapshot adopted = block;
+    owner.assignPriority();
+    return (adopted == null ? open() : continueOnLoop(adopted.fixTimestamp()))
         .thenApply(
             snapshot -> {
               readSet.recordSnapshotSpans(spans, filteredSpans, snapshot.getTimestamp());

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.txn.api.ReadRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,5 +47,22 @@ public record KeyRange(Bytes start, @Nullable Bytes end) {
   /** Returns whether both ranges share a key. Neither may be empty. */
   public boolean overlaps(KeyRange other) {
     return containsKey(other.start) || other.containsKey(start);
+  }
+
+  /** Returns the length, below 64, of a prefix of {@link #start} that all keys have. */
+  public int computePrefixLength() {
+    int length = start.length();
+    if (end != null) {
+      byte[] first = start.unwrap();
+      byte[] last = end.unwrap();
+      int mismatch = Arrays.mismatch(first, last);
+      length = mismatch < 0 ? length : mismatch;
+      if (length < first.length
+          && length == last.length - 1
+          && last[length] == (byte) (first[length] + 1)) {
+        length++;
+      }
+    }
+    return Math.min(length, Long.SIZE - 1);
   }
 }

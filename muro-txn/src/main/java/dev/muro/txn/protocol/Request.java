@@ -430,4 +430,20 @@ public sealed interface Request {
 
   /** A busy group's leader or standby tells another node of its site what a mirror should cache. */
   record LoadStandbyMirror(CacheLoadRequest load) implements Request {}
+
+  /**
+   * Asks a lease holder to guard the keys of {@code reads}, after it has served {@code released}.
+   * The answer is {@code Done}, {@code Waiting} if a key is being written, or {@code Unavailable}.
+   */
+  record AddGuards(TransactionId block, List<ReadRequest> reads, ReleaseGuards released)
+      implements Request {}
+
+  /** Ends the guards of {@code blocks}. Later writes must be above {@code timestamp}. */
+  record ReleaseGuards(List<TransactionId> blocks, long timestamp) implements Request {}
+
+  /**
+   * Makes the gateway of {@code block} fix its timestamp. The answer is {@code Done} once its
+   * guards may end, or {@code Waiting} if the request must be sent again.
+   */
+  record AwaitGuardRelease(TransactionId block) implements Request {}
 }

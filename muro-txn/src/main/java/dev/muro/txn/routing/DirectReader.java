@@ -1,6 +1,8 @@
 package dev.muro.txn.routing;
 
+import dev.muro.common.NodeId;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,4 +32,11 @@ public interface DirectReader {
    * to the node loop.
    */
   void observeTimestamp(long timestamp);
+
+  /**
+   * Sends {@code request} to {@code holder} from the calling thread. {@code callback} gets null if
+   * it must be sent through the node loop.
+   */
+  void guardOnCaller(
+      NodeId holder, Request.AddGuards request, Consumer<ReadGuards.@Nullable Outcome> callback);
 }

@@ -351,7 +351,7 @@ public final class GroupServer implements ReplicaStateMachine {
   }
 
   /** Continuations append to the log, so they run after the log's own callback has returned. */
-  private void scheduleWake() {
+  void scheduleWake() {
     if (!wakeScheduled) {
       wakeScheduled = true;
       group.node().execute(this::wakeWaiters);

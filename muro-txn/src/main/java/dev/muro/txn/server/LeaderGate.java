@@ -11,6 +11,7 @@ import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.server.commit.PendingWrites;
 import dev.muro.txn.server.read.DirectReadPermit;
+import dev.muro.txn.server.read.GuardTable;
 import dev.muro.txn.state.SchemaFences;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ public final class LeaderGate {
 
   public PendingWrites getPendingWrites() {
     return pendingWrites;
+  }
+
+  public GuardTable getGuards() {
+    return permit.getGuards();
   }
 
   public DirectReadPermit.@Nullable Terms getPermitTerms() {

@@ -7,7 +7,6 @@ import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -366,20 +365,7 @@ public final class KeyStateTable {
 
   /** Returns the length, below 64, of a prefix that every key of a span has. It is 0 for a key. */
   private static int computeSharedLength(KeyRange range) {
-    if (range.end() == null) {
-      return 0;
-    }
-    byte[] start = range.start().unwrap();
-    byte[] end = range.end().unwrap();
-    int length = Arrays.mismatch(start, end);
-    if (length < 0) {
-      length = start.length;
-    } else if (length < start.length
-        && length == end.length - 1
-        && end[length] == (byte) (start[length] + 1)) {
-      length++;
-    }
-    return Math.min(length, Long.SIZE - 1);
+    return range.end() == null ? 0 : range.computePrefixLength();
   }
 
   private static int getMaskIndex(byte[] key) {

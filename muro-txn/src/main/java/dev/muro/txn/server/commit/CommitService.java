@@ -56,6 +56,7 @@ public final class CommitService {
   private final LockWaiter waiter;
   private final DeltaAdmission admission;
   private final StagingService staging;
+  private final Runnable wakeListener;
 
   /**
    * The commits that wait for log capacity, a split or read leases, and so not in the lock table.
@@ -79,6 +80,7 @@ public final class CommitService {
     this.leases = leases;
     this.advancer = advancer;
     this.staging = staging;
+    wakeListener = group.waitList()::wakeWaiters;
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, log, prepares);
     this.admission = admission;
@@ -268,7 +270,15 @@ public final class CommitService {
     return log.hasCapacity(request.part().writes())
         && !gate.overlapsDrain(ranges)
         && revokeLeases(request)
-        && (!request.appendsEntry() || gate.coversEarlierReads());
+        && (!request.appendsEntry() || gate.coversEarlierReads())
+        && passesGuards(request);
+  }
+
+  private boolean passesGuards(Request.Commit request) {
+    return request.staged() == null
+        ? gate.getGuards()
+            .admitWrites(request.id().transaction(), request.part().writes(), wakeListener)
+        : gate.getGuards().drainGuards(wakeListener);
   }
 
   private boolean hasDiskSpace(Request.Commit request) {
@@ -375,6 +385,7 @@ public final class CommitService {
   }
 
   private void replyFailedKey(Bytes key, boolean isDelta, LockHolder holder, Call call) {
+    gate.getGuards().endAdmission();
     Bytes value = isDelta ? log.readLatestValue(key) : null;
     long index = isDelta ? log.findOverlay(KeyRange.ofKey(key)).index() : log.getLastIndex();
     waiter.replyWithoutEntry(
@@ -424,6 +435,7 @@ public final class CommitService {
         call)) {
       return false;
     }
+    gate.getGuards().endAdmission();
     prepares.getReservations().commitDeltas(writes, id, timestamp);
     return true;
   }
@@ -481,6 +493,7 @@ public final class CommitService {
     Call voteCall =
         chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
     if (log.appendPrepare(prepare, voteCall)) {
+      gate.getGuards().endAdmission();
       prepares.openPrepare(prepare);
       if (!chainedKeys.isEmpty()) {
         prepares.getChains().addLink(prepare, chainedKeys, timestamp);

@@ -164,6 +164,10 @@ public final class ReadLeaseHolder {
       updateExcludedKeys();
       updatePermit();
     }
+    permit.getGuards().runWhenUnguarded(keys, () -> awaitPromisedTimestamp(onRevoked));
+  }
+
+  private void awaitPromisedTimestamp(Runnable onRevoked) {
     // Raising the clock without this wait would push all timestamps ahead of real time.
     long timestamp = promisedTimestamp;
     node.schedule(

@@ -39,6 +39,7 @@ public final class DirectReadPermit {
 
   private final PendingKeys pendingKeys;
   private final @Nullable Mirror mirror;
+  private final GuardTable guards;
 
   /** The cache that the mirror had when it created this permit. */
   private final @Nullable StoreReader mirroredRows;
@@ -63,11 +64,17 @@ public final class DirectReadPermit {
 
     this.pendingKeys = pendingKeys;
     this.mirror = mirror;
+    guards = new GuardTable(permits.getNode(), pendingKeys);
   }
 
   /** Returns null while reads must go through the node loop. */
   public @Nullable Terms getTerms() {
     return terms;
+  }
+
+  /** A mirror has no guards, since it learns of a write only after that has its timestamp. */
+  public GuardTable getGuards() {
+    return guards;
   }
 
   PendingKeys getPendingKeys() {

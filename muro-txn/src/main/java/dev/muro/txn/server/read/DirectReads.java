@@ -58,6 +58,10 @@ public final class DirectReads {
     this.cacheLoads = cacheLoads;
   }
 
+  NodeServices getNode() {
+    return node;
+  }
+
   public CacheLoads getCacheLoads() {
     return cacheLoads;
   }

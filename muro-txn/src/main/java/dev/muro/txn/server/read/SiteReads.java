@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeId;
@@ -12,9 +13,11 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.DirectReader;
 import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.routing.ReadGuards;
 import dev.muro.txn.server.mirror.Mirrors;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,12 +28,23 @@ import org.jspecify.annotations.Nullable;
  * Runs a {@link DirectRead} at this node, or at the one node of its site that has all the leases.
  */
 public final class SiteReads implements DirectReader {
-  /** {@code timestamp} is 0 to pick one. */
-  record SiteRead(long schemaVersion, long timestamp, List<ReadRequest> reads) {}
+  /**
+   * A direct call.
+   *
+   * @param timestamp 0 to pick one
+   * @param guards if not null, it replaces the read, and the answer is its outcome
+   */
+  record SiteRead(
+      long schemaVersion,
+      long timestamp,
+      List<ReadRequest> reads,
+      @AddedField Request.@Nullable AddGuards guards) {}
 
   private static final Codec<SiteRead> REQUEST_CODEC = Codec.of(SiteRead.class);
   private static final Codec<Response.SnapshotRows> RESPONSE_CODEC =
       Codec.of(Response.SnapshotRows.class);
+
+  private static final Codec<ReadGuards.Outcome> OUTCOME_CODEC = Codec.of(ReadGuards.Outcome.class);
 
   private final NodeServices node;
   private final DirectReads localReads;
@@ -97,8 +111,18 @@ public final class SiteReads implements DirectReader {
     node.getControls().metrics().countEvent(Event.NEIGHBOR_READS);
     calls.callPeer(
         peer,
-        REQUEST_CODEC.encode(new SiteRead(schemaVersion, timestamp, reads)),
+        REQUEST_CODEC.encode(new SiteRead(schemaVersion, timestamp, reads, null)),
         response -> callback.accept(response.length() == 0 ? null : decodeResponse(response)));
+  }
+
+  @Override
+  public void guardOnCaller(
+      NodeId holder, Request.AddGuards request, Consumer<ReadGuards.@Nullable Outcome> callback) {
+    calls.callPeer(
+        holder,
+        REQUEST_CODEC.encode(new SiteRead(0, 0, List.of(), request)),
+        response ->
+            callback.accept(response.length() == 0 ? null : OUTCOME_CODEC.decode(response)));
   }
 
   private Response.SnapshotRows decodeResponse(Bytes response) {
@@ -117,6 +141,10 @@ public final class SiteReads implements DirectReader {
     }
     admission.releasePermit(permit);
     SiteRead request = REQUEST_CODEC.decode(message);
+    if (request.guards() != null) {
+      return CompletableFuture.completedFuture(
+          OUTCOME_CODEC.encode(node.getReadGuards().serveRequest(request.guards())));
+    }
     if (localReads.hasReached(request.timestamp())) {
       return CompletableFuture.completedFuture(answerRead(request));
     }
