@@ -15,7 +15,8 @@ def format_latencies: "\(.less_baseline.p50_ms | format_number)/\(.less_baseline
 
 def sum_busy_cores: .cores | del(.idle_poller) | add;
 
-(.time_breakdown.traffic | map(.seconds) | max) as $peak_seconds
+# A node that restarts during the peak has no entry in .time_breakdown.traffic.
+(.time_breakdown.traffic | map(.seconds) | max // 0) as $peak_seconds
 | (.tellers.timeline[-($peak_seconds | round):] | map(.answer_count) | add / length) as $peak_rate
 | (.time_breakdown.traffic[]
     | "\(.name) \(sum_busy_cores | format_number): \(.cores | del(.idle_poller) | format_entries(0.02))"
@@ -30,7 +31,8 @@ def sum_busy_cores: .cores | del(.idle_poller) | add;
   "all \(.tellers.total | format_latencies); p99 by 10 s: "
     + (.tellers.windows | map(.less_baseline.p99_ms | format_number) | join(" "))
     + "; probe \(.probe.at_peak // {} | format_latencies)",
-  "peak \($peak_rate | round)/s, CPU us/op \((.time_breakdown.traffic | map(sum_busy_cores) | add) * 1e6 / ([$peak_rate, 1] | max) | round)",
+  (.time_breakdown.traffic | select(length > 0)
+    | "peak \($peak_rate | round)/s, CPU us/op \((map(sum_busy_cores) | add) * 1e6 / ([$peak_rate, 1] | max) | round)"),
   "audits s: "
     + (.audits | map("\(.name[:8]) \(.median_seconds | format_number)x\(.answer_count)"
         + if .failure_count > 0 then " failed \(.failure_count)" else "" end) | join(", ")),
