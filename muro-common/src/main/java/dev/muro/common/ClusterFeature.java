@@ -11,6 +11,7 @@ public enum ClusterFeature {
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
   COMMIT_LIMITS(10, "a limit on commits"),
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
+  ROLE_PRIORITIES(10, "a role's muro.priority"),
   INCLUDED_COLUMNS(10, "an index with INCLUDE"),
   TAILS(10, "reads of a parent's first rows from its tail"),
   EXTENDED_SEEKS(10, "the seeks and lookup joins that protocol version 10 adds to plans"),

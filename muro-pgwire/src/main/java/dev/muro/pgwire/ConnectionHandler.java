@@ -218,6 +218,7 @@ final class ConnectionHandler {
                 connection.getClientAddress().getHostAddress(),
                 "pid",
                 Integer.toString(key.processId())));
+    connection.setPriority(settings.getPriority());
     connection.setDisconnectListener(session::handleDisconnect);
     connection.setBacklogListener(session::requestConnectionCheck);
     registry.addSession(key, session);

@@ -1,5 +1,6 @@
 package dev.muro.pgwire;
 
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import java.net.InetAddress;
@@ -211,6 +212,16 @@ final class TlsConnection implements ClientConnection {
   @Override
   public void setBacklogListener(Runnable listener) {
     socket.setBacklogListener(listener);
+  }
+
+  @Override
+  public void setPriority(SessionPriority priority) {
+    socket.setPriority(priority);
+  }
+
+  @Override
+  public boolean takeRefusal() {
+    return socket.takeRefusal();
   }
 
   @Override

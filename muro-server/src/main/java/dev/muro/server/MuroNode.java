@@ -439,9 +439,7 @@ public final class MuroNode implements AutoCloseable {
                 environment.controls()));
     register(
         new HttpEndpoints(
-            config.createHttpPort(credentials),
-            background,
-            data.status(),
+            config.createHttpPort(credentials), data.status(),
             server::getSessionCount,
             warmUp,
             metrics,

@@ -58,6 +58,29 @@ class RoleTest extends ClusterTestBase {
   }
 
   @Test
+  void onlyASuperuserRanksRoles() throws SQLException {
+    executeSql("CREATE USER analyst PASSWORD 'x'; ALTER ROLE analyst SET muro.priority = 'Low'");
+    String query =
+        "SELECT current_setting('muro.priority'), rolconfig FROM pg_roles WHERE rolname = 'analyst'";
+    try (Connection session = logIn("analyst", "x")) {
+      assertThat(TestCluster.executeSql(session, "ALTER ROLE analyst PASSWORD 'y'", query))
+          .containsExactly("low|{muro.priority=low}");
+      assertDenied(session, "ALTER ROLE analyst SET muro.priority TO high");
+      assertDenied(session, "ALTER ROLE analyst RESET ALL");
+      assertFailure("55P02", () -> TestCluster.executeSql(session, "SET muro.priority = high"));
+    }
+    assertFailure("22023", () -> executeSql("ALTER ROLE analyst SET muro.priority = 'urgent'"));
+    assertFailure("0A000", () -> executeSql("ALTER ROLE analyst SET lock_timeout = 5"));
+    executeSql("ALTER ROLE analyst RESET muro.priority");
+    try (Connection session = logIn("analyst", "y")) {
+      assertThat(TestCluster.executeSql(session, query + " AND rolconfig IS NULL"))
+          .singleElement()
+          .asString()
+          .startsWith("normal|");
+    }
+  }
+
+  @Test
   void loginNeedsAValidPasswordAndTheLoginAttribute() throws SQLException {
     executeSql(
         "CREATE USER clerk PASSWORD 'pässword'; CREATE ROLE team PASSWORD 'x'; CREATE USER expired PASSWORD 'x' VALID UNTIL '2020-01-01'; CREATE USER keyless");

@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import java.util.List;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
@@ -17,6 +18,12 @@ import org.junit.jupiter.api.Test;
 
 /** Other requests fill the admission queue of the far leader. */
 class OverloadedLeaderTest {
+  private static final List<AdmissionClass> OVERLOADING_CLASSES =
+      List.of(
+          AdmissionClass.REMOTE_PREPARE,
+          AdmissionClass.REMOTE_TRANSACTION,
+          AdmissionClass.NEIGHBOR_TRANSACTION,
+          AdmissionClass.LOCAL_TRANSACTION);
   private static final Duration TICK_INTERVAL = Duration.ofMillis(10);
 
   private final BankFixture fixture = new BankFixture(1);
@@ -73,7 +80,7 @@ class OverloadedLeaderTest {
     for (int index = 0; overloaded && index < 90; index++) {
       var _ =
           queue
-              .enqueueRequest(AdmissionClass.values()[index % AdmissionClass.values().length])
+              .enqueueRequest(OVERLOADING_CLASSES.get(index % OVERLOADING_CLASSES.size()))
               .thenAccept(
                   decision -> {
                     if (!overloaded && decision instanceof Admission.Permit permit) {

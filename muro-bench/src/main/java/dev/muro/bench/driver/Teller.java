@@ -1,5 +1,6 @@
 package dev.muro.bench.driver;
 
+import java.time.Duration;
 import dev.muro.bench.check.Interval;
 import dev.muro.bench.check.Outcome;
 import dev.muro.bench.check.Update;
@@ -15,6 +16,9 @@ import java.util.function.LongSupplier;
 /** Runs operations on one connection, with retries, and records each update's outcome. */
 final class Teller {
   private static final String OVERLOAD_SQL_STATE = "53000";
+
+  /** In the overload scenario, a request that gets no connection within this time is missed. */
+  private static final Duration OVERLOAD_POOL_TIMEOUT = Duration.ofMillis(50);
   private static final long CONFLICT_BACKOFF_MICROS = 250;
   private static final long FAILURE_BACKOFF_MICROS = 10_000;
   private static final long MAX_BACKOFF_MICROS = 200_000;
@@ -44,7 +48,9 @@ final class Teller {
       throws InterruptedException {
     wasRefused = false;
     // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
-    if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2
+    long maxWaitNanos =
+        retriesRefusals ? request.getTimeoutNanos() / 2 : OVERLOAD_POOL_TIMEOUT.toNanos();
+    if (System.nanoTime() - request.intendedNanos() > maxWaitNanos
         || !mayAttempt.getAsBoolean()) {
       return false;
     }

@@ -51,8 +51,7 @@ public record AccessControl(
                   "",
                   List.of(Role.Attribute.values()),
                   "",
-                  null,
-                  Map.of())),
+                  null, Map.of(), null)),
           Map.of(),
           Map.of(),
           Duration.ofHours(1).toMillis());

@@ -1,5 +1,7 @@
 package dev.muro.catalog.access;
 
+import dev.muro.common.AddedField;
+import dev.muro.common.resource.SessionPriority;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param validUntilMicros when the password expires
  * @param memberships for each role of which this is a direct member, whether it has the admin
  *     option
+ * @param priority that of the sessions which log in as this role; null if it is not set
  */
 public record Role(
     int id,
@@ -20,7 +23,8 @@ public record Role(
     List<Attribute> attributes,
     String verifier,
     @Nullable Long validUntilMicros,
-    Map<Integer, Boolean> memberships) {
+    Map<Integer, Boolean> memberships,
+    @AddedField @Nullable SessionPriority priority) {
   /** The last three permit nothing that Muro has. */
   public enum Attribute {
     SUPERUSER,
@@ -40,13 +44,17 @@ public record Role(
   public Role withMembership(int groupId, @Nullable Boolean adminOption) {
     Map<Integer, Boolean> changed = new LinkedHashMap<>(memberships);
     changed.compute(groupId, (_, _) -> adminOption);
-    return new Role(id, name, attributes, verifier, validUntilMicros, changed);
+    return new Role(id, name, attributes, verifier, validUntilMicros, changed, priority);
+  }
+
+  public Role withPriority(@Nullable SessionPriority newPriority) {
+    return new Role(id, name, attributes, verifier, validUntilMicros, memberships, newPriority);
   }
 
   Role mapRoleIds(IntUnaryOperator mapping) {
     Map<Integer, Boolean> mapped = new LinkedHashMap<>();
     memberships.forEach((groupId, option) -> mapped.put(mapping.applyAsInt(groupId), option));
-    return new Role(mapping.applyAsInt(id), name, attributes, verifier, validUntilMicros, mapped);
+    return new Role(mapping.applyAsInt(id), name, attributes, verifier, validUntilMicros, mapped, priority);
   }
 
   /** Omits the verifier. */

@@ -1,5 +1,6 @@
 package dev.muro.catalog.postgres;
 
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Acl;
@@ -32,6 +33,10 @@ record AccessRows(Catalog catalog, Map<String, String> settings) {
           .forEach(attribute -> values.add(role.hasAttribute(attribute)));
       values.add(
           role.validUntilMicros() == null ? null : DateTimes.toInstant(role.validUntilMicros()));
+      values.add(
+          role.priority() == null
+              ? null
+              : SessionPriority.SETTING_NAME + "=" + role.priority().formatSetting());
       sink.addRow(BaseTable.ROLES, values.toArray());
       role.memberships()
           .forEach(

@@ -29,7 +29,7 @@ public enum BaseTable {
       "oid oid, tgrelid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, update_columns int2[], tgargs bytea, tgqual text, event_clause text, firing_clause text, arguments text"),
   COMMENTS("objoid oid, classoid oid, objsubid int4, description text"),
   ROLES(
-      "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolinherit bool, rolcanlogin bool, rolcreatedb bool, rolreplication bool, rolbypassrls bool, rolvaliduntil timestamptz"),
+      "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolinherit bool, rolcanlogin bool, rolcreatedb bool, rolreplication bool, rolbypassrls bool, rolvaliduntil timestamptz, role_setting text"),
   MEMBERS("roleid oid, member oid, admin_option bool"),
   OWNERS("kind text, owner_oid oid, acl text[]"),
   GRANTS(

@@ -67,6 +67,7 @@ public final class AdmissionQueue {
   private final AtomicInteger waitingCount = new AtomicInteger();
   private final AtomicInteger runningCount = new AtomicInteger();
   private final LongAdder admittedCount = new LongAdder();
+  private final LongAdder refusalCount = new LongAdder();
   private volatile Permit currentPermit = new Permit();
 
   private volatile boolean started;
@@ -82,7 +83,7 @@ public final class AdmissionQueue {
   private long lastRefusalNanos;
 
   private long windowStartNanos;
-  private long windowRefusalCount;
+  
 
   /** Creates a queue that admits everything until the first {@link #runTick}. */
   public AdmissionQueue(LongSupplier monotonicNanos, Metrics metrics) {
@@ -101,7 +102,7 @@ public final class AdmissionQueue {
   public @Nullable Permit tryAdmit(AdmissionClass type) {
     // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
     boolean isLoopBehind =
-        type != AdmissionClass.LOCAL_TRANSACTION
+        !type.isLocal()
             && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
     boolean isPrepare = type == AdmissionClass.REMOTE_PREPARE;
     boolean isFirst = isPrepare ? getQueue(type).isEmpty() : waitingCount.get() == 0;
@@ -123,6 +124,12 @@ public final class AdmissionQueue {
   public void releasePermit(Permit permit) {
     returnPermit(permit);
     admitWaiters();
+  }
+
+  /** Counts a refused request, which may not have reached this queue. */
+  public void recordRefusal() {
+    refusalCount.increment();
+    metrics.countEvent(Event.OVERLOAD_REFUSALS);
   }
 
   public int getWaitingCount() {
@@ -165,10 +172,10 @@ public final class AdmissionQueue {
     if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
       demandFactor =
           1
-              + (double) (windowRefusalCount + waitingCount.get())
+              + (double) (refusalCount.sumThenReset() + waitingCount.get())
                   / Math.max(1, admittedCount.sumThenReset());
       windowStartNanos = nowNanos;
-      windowRefusalCount = 0;
+      
     }
   }
 
@@ -180,7 +187,7 @@ public final class AdmissionQueue {
       long timeoutNanos =
           isShedding(type) && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
       if (nowNanos - oldest.arrivalNanos() < timeoutNanos
-          || (count >= budget && type == AdmissionClass.LOCAL_TRANSACTION)) {
+          || (count >= budget && type.isLocal())) {
         break;
       }
       if (queue.removeFirstOccurrence(oldest)) {
@@ -197,8 +204,7 @@ public final class AdmissionQueue {
     }
     shedding = true;
     lastRefusalNanos = nowNanos;
-    windowRefusalCount++;
-    metrics.countEvent(Event.OVERLOAD_REFUSALS);
+    recordRefusal();
     return Refusal.OVERLOADED;
   }
 
@@ -225,11 +231,23 @@ public final class AdmissionQueue {
     int index = rotationIndex.get();
     for (int step = 0; step < rotation.size() && waiter == null; step++) {
       index = (index + 1) % rotation.size();
-      AdmissionClass type = rotation.get(index);
+      AdmissionClass type = selectQueue(rotation.get(index));
       waiter = isShedding(type) ? getQueue(type).pollLast() : getQueue(type).pollFirst();
     }
     rotationIndex.set(index);
     return waiter;
+  }
+
+  /** Returns the class that gets the turn of {@code type}. */
+  private AdmissionClass selectQueue(AdmissionClass type) {
+    if (type.isLocal()) {
+      for (AdmissionClass local : AdmissionClass.LOCAL_CLASSES) {
+        if (!getQueue(local).isEmpty()) {
+          return local;
+        }
+      }
+    }
+    return type;
   }
 
   private Permit issuePermit() {

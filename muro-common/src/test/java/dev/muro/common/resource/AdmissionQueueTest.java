@@ -1,5 +1,7 @@
 package dev.muro.common.resource;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -64,6 +66,24 @@ class AdmissionQueueTest {
     assertThat(refusedCount).isZero();
     assertThat(queue.getWaitingCount()).isZero();
     assertThat(timelyCount).isEqualTo(3 * 4600);
+  }
+
+  @Test
+  void permitsGoToTheHighestWaitingPriority() {
+    queue.runTick(0);
+    Deque<Admission.Permit> permits = new ArrayDeque<>();
+    while (queue.tryAdmit(type) instanceof Admission.Permit permit) {
+      permits.add(permit);
+    }
+    List<SessionPriority> admitted = new ArrayList<>();
+    for (SessionPriority priority : List.of(SessionPriority.values()).reversed()) {
+      var _ =
+          queue
+              .enqueueRequest(AdmissionClass.forSession(priority))
+              .thenRun(() -> admitted.add(priority));
+    }
+    permits.forEach(queue::releasePermit);
+    assertThat(admitted).containsExactly(SessionPriority.values());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.muro.pgwire.auth;
 
+import java.util.Objects;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.ProvisionalLogin;
@@ -111,6 +113,9 @@ public record LoginHandler(
         Integer.toString(roleId),
         SessionValues.PROVISIONAL_LOGIN,
         roles.isCurrent() ? "" : ProvisionalLogin.computeDigest(access, roleId),
+        SessionPriority.SETTING_NAME,
+        Objects.requireNonNullElse(role.orElseThrow().priority(), SessionPriority.NORMAL)
+            .formatSetting(),
         SessionValues.IS_SUPERUSER,
         access.isSuperuser(roleId) ? "on" : "off");
   }

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import java.io.IOException;
@@ -61,7 +62,13 @@ final class ChannelConnection implements ClientConnection {
   private boolean mayHaveInput;
 
   /** Set while no thread serves the connection. Whoever takes it queues it. */
-  private final AtomicReference<@Nullable Runnable> workerStarter = new AtomicReference<>();
+  private final AtomicReference<ArrivalQueue.@Nullable Starter> workerStarter =
+      new AtomicReference<>();
+
+  private volatile SessionPriority priority = SessionPriority.NORMAL;
+
+  /** Whether the loop has refused the arrival that started the running {@link InputJob}. */
+  private boolean isArrivalRefused;
 
   ChannelConnection(SocketChannel channel, SessionWorkers workers, TimeSliceAccount debt)
       throws IOException {
@@ -131,14 +138,18 @@ final class ChannelConnection implements ClientConnection {
   }
 
   /** Runs the handler of {@link #serveInput} once, on a worker. */
-  private final class InputJob implements Runnable {
+  private final class InputJob implements Runnable, ArrivalQueue.Starter {
     private final Runnable handler;
-    private final Runnable starter;
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     InputJob(Runnable handler) {
       this.handler = handler;
-      starter = () -> workers.startJob(debt, this);
+      }
+
+    @Override
+    public void startTransaction(boolean isRefused, long waitNanos) {
+      isArrivalRefused = isRefused;
+      workers.startJob(debt, this);
     }
 
     @Override
@@ -159,7 +170,7 @@ final class ChannelConnection implements ClientConnection {
       boolean isReadable = mayHaveInput;
       idleSinceNanos = System.nanoTime();
       requestInterest(SelectionKey.OP_READ);
-      workerStarter.set(starter);
+      workerStarter.set(this);
       // Tested after the starter is set, since the loop may be reading ahead or closing.
       if (isReadable || closed || input.hasBufferedResult()) {
         startWorkerIfIdle();
@@ -168,11 +179,26 @@ final class ChannelConnection implements ClientConnection {
   }
 
   private boolean startWorkerIfIdle() {
-    Runnable starter = workerStarter.getAndSet(null);
+    ArrivalQueue.Starter starter = workerStarter.getAndSet(null);
     if (starter != null) {
-      workers.submitTask(debt, starter);
+      workers.submitArrival(debt, priority, starter);
     }
     return starter != null;
+  }
+
+  @Override
+  public void setPriority(SessionPriority newPriority) {
+    priority = newPriority;
+  }
+
+  @Override
+  public boolean takeRefusal() {
+    if (!isArrivalRefused) {
+      return false;
+    }
+    isArrivalRefused = false;
+    // A block's first statement can follow its BEGIN much later.
+    return loop.isShedding(priority);
   }
 
   @Override

@@ -103,6 +103,8 @@ final class ChannelInput {
         count = channel.read(buffer);
         bufferedBytes = buffer.position() - readOffset;
         ended = count < 0;
+        // Without a further system call: the next poll reports the end of the stream.
+        count = mayGrow || !buffer.hasRemaining() ? count : 0;
       }
     } catch (IOException _) {
       ended = true;

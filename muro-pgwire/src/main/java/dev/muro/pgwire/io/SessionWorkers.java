@@ -1,5 +1,6 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
 import java.util.Deque;
@@ -50,14 +51,34 @@ final class SessionWorkers implements AutoCloseable {
     }
   }
 
+  /** As {@link #submitTask}, for the start of an idle session's next transaction. */
+  void submitArrival(
+      TimeSliceAccount debt, SessionPriority priority, ArrivalQueue.Starter starter) {
+    if (debt.isAboveLimit() || closed) {
+      pool.execute(() -> starter.startTransaction(/* isRefused= */ false, 0));
+    } else if (submittedCount++ % DELAY_SAMPLING_INTERVAL != 0) {
+      loop.submitArrival(priority, starter);
+    } else {
+      loop.submitArrival(
+          priority,
+          (isRefused, waitNanos) -> {
+            recordDelay(waitNanos);
+            starter.startTransaction(isRefused, waitNanos);
+          });
+    }
+  }
+
   private Runnable measureDelay(Runnable task) {
     long submittedNanos = System.nanoTime();
     return () -> {
-      long delayNanos = System.nanoTime() - submittedNanos;
-      controls.metrics().recordDuration(Timing.SESSION_LOOP_DELAY, delayNanos);
-      controls.background().recordRequestDelay(delayNanos);
+      recordDelay(System.nanoTime() - submittedNanos);
       task.run();
     };
+  }
+
+  private void recordDelay(long delayNanos) {
+    controls.metrics().recordDuration(Timing.SESSION_LOOP_DELAY, delayNanos);
+    controls.background().recordRequestDelay(delayNanos);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.protocol;
 
+import dev.muro.common.resource.SessionPriority;
 import java.net.InetAddress;
 
 /**
@@ -24,6 +25,15 @@ public interface ClientConnection extends ClientOutput {
    * calls can be on different threads, one at a time.
    */
   void serveInput(Runnable handler);
+
+  /** Sets the order in which a busy node begins to read this client's next request. */
+  void setPriority(SessionPriority priority);
+
+  /**
+   * Returns true, once, if the node is overloaded and has no time for the input that started the
+   * running call of the {@link #serveInput} handler.
+   */
+  boolean takeRefusal();
 
   /** Sets the action for a client that disconnects while no read waits. It must not block. */
   void setDisconnectListener(Runnable listener);

@@ -131,6 +131,11 @@ public final class MessageReader {
     return connection.pollDisconnect();
   }
 
+  /** See {@link ClientConnection#takeRefusal}. */
+  public boolean takeRefusal() {
+    return connection.takeRefusal();
+  }
+
   /** See {@link ClientConnection#setHoldsLocks}. */
   public void setHoldsLocks(boolean holdsLocks) {
     connection.setHoldsLocks(holdsLocks);

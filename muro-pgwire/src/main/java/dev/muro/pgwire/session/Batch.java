@@ -51,6 +51,10 @@ final class Batch {
     reader.setHoldsLocks(holdsLocks);
   }
 
+  boolean takeRefusal() {
+    return reader.takeRefusal();
+  }
+
   /** Cancels the session if its client has disconnected since it sent this batch. */
   void pollDisconnect() {
     reader.pollDisconnect();

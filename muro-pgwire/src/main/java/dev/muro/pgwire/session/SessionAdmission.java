@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.settings.Settings;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
@@ -22,14 +23,18 @@ final class SessionAdmission {
           "this node is overloaded and did not start the transaction; retry after a delay");
 
   private final ResourceControls controls;
+  private final Batch batch;
+  private final AdmissionClass type;
 
   /** The queue of the last request, to which {@link #permit} returns. */
   private AdmissionQueue queue;
 
   private Admission.@Nullable Permit permit;
 
-  SessionAdmission(ResourceControls controls) {
+  SessionAdmission(ResourceControls controls, Batch batch, Settings settings) {
+    type = AdmissionClass.forSession(settings.getPriority());
     this.controls = controls;
+    this.batch = batch;
     queue = controls.admission();
   }
 
@@ -39,10 +44,14 @@ final class SessionAdmission {
       return;
     }
     queue = isReadOnly ? controls.readAdmission() : controls.admission();
-    permit = queue.tryAdmit(AdmissionClass.LOCAL_TRANSACTION);
+    if (batch.takeRefusal()) {
+      queue.recordRefusal();
+      throw OVERLOADED;
+    }
+    permit = queue.tryAdmit(type);
     if (permit == null) {
       CompletableFuture<Admission> decision =
-          queue.enqueueRequest(AdmissionClass.LOCAL_TRANSACTION);
+          queue.enqueueRequest(type);
       InterruptibleFuture<Admission> outcome =
           new InterruptibleFuture<>(_ -> decision.complete(Admission.Refusal.CANCELLED));
       var _ = decision.thenAccept(outcome::complete);

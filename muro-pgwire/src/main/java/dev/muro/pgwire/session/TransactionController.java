@@ -92,7 +92,7 @@ final class TransactionController {
       Settings settings) {
     this.services = services;
     this.batch = batch;
-    this.admission = new SessionAdmission(services.controls());
+    this.admission = new SessionAdmission(services.controls(), batch, settings);
     this.objects = objects;
     this.writer = writer;
     this.lookahead = new TransactionLookahead(batch, objects, services.statementCache());

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.settings;
 
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.common.MuroException;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.QuerySettings;
@@ -63,6 +64,7 @@ final class SettingDefinitions {
           define(SessionValues.DATABASE, "", null),
           define(SessionValues.BOOTSTRAP_USER, "", null),
           define(SessionValues.PROVISIONAL_LOGIN, "", null),
+ define(SessionPriority.SETTING_NAME, SessionPriority.NORMAL.formatSetting(), null),
           // Only Settings.withRole changes these.
           define(SessionValues.ROLE, SessionValues.NO_ROLE, null),
           define(SessionValues.LOGIN_USER, "", null),

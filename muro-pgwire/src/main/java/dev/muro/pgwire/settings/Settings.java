@@ -1,5 +1,6 @@
 package dev.muro.pgwire.settings;
 
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -260,6 +261,10 @@ public final class Settings {
 
   public SearchPath getSearchPath() {
     return searchPath;
+  }
+
+  public SessionPriority getPriority() {
+    return SessionPriority.parseSetting(getValue(SessionPriority.SETTING_NAME));
   }
 
   public ZoneId getTimeZone() {

@@ -1,5 +1,6 @@
 package dev.muro.schema.store;
 
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.DataRemoval;
@@ -310,6 +311,10 @@ public final class CatalogStore {
             .flatMap(table -> table.listStoredIndexes().stream())
             .anyMatch(index -> !index.listStoredColumns().isEmpty())) {
       topology.requireActive(ClusterFeature.INCLUDED_COLUMNS);
+    }
+    if (AccessControl.of(changed.catalog()).roles().values().stream()
+        .anyMatch(role -> role.priority() != null)) {
+      topology.requireActive(ClusterFeature.ROLE_PRIORITIES);
     }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);

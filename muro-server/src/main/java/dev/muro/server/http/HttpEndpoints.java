@@ -1,5 +1,8 @@
 package dev.muro.server.http;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import dev.muro.common.ThreadClass;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
 import dev.muro.common.resource.WarmUpState;
@@ -28,6 +31,10 @@ import java.util.function.Supplier;
  * console.
  */
 public final class HttpEndpoints implements AutoCloseable {
+  /** Virtual threads are not preempted, so a check would wait behind the node's jobs. */
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(ThreadClass.ORDINARY.createFactory("http-handler-"));
+
   private final HttpListener listener;
   private final StatusService statusService;
 
@@ -36,10 +43,9 @@ public final class HttpEndpoints implements AutoCloseable {
   private final PrometheusMetrics metrics;
   private final Function<HttpRequest, HttpResponse> console;
 
-  /** Starts to listen on {@code port}, and handles requests on threads of {@code executor}. */
+  /** Starts to listen on {@code port}. */
   public HttpEndpoints(
       HttpPort port,
-      Executor executor,
       StatusService statusService,
       IntSupplier sessionCount,
       WarmUpState warmUp,
@@ -181,5 +187,6 @@ public final class HttpEndpoints implements AutoCloseable {
   @Override
   public void close() {
     listener.close();
+    executor.shutdownNow();
   }
 }

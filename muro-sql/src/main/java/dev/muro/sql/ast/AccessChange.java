@@ -61,6 +61,9 @@ public sealed interface AccessChange {
   /** ALTER ROLE. */
   record AlterRole(RoleName role, RoleOptions options) implements RoleChange {}
 
+  /** ALTER ROLE ... SET muro.priority; a null {@code priority} resets it. */
+  record SetPriority(RoleName role, @Nullable String priority) implements RoleChange {}
+
   /** ALTER ROLE ... RENAME. */
   record RenameRole(RoleName role, String newName) implements RoleChange {}
 

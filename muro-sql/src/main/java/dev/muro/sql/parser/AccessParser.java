@@ -99,10 +99,29 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
           List.of(role),
           new Recipients(addsUsers, tokens.parseList(this::parseRole), false, false));
     }
+    if (tokens.accept("reset", "muro", ".", "priority") || tokens.accept("reset", "all")) {
+      return new AccessChange.SetPriority(role, null);
+    }
+    if (tokens.accept("set", "muro", ".", "priority")) {
+      return new AccessChange.SetPriority(role, parseSettingValue());
+    }
     if (tokens.acceptAny("set", "reset", "in")) {
-      throw SqlErrors.createUnsupported("ALTER ROLE ... SET");
+      throw SqlErrors.createUnsupported("ALTER ROLE ... SET of another parameter than muro.priority");
     }
     return new AccessChange.AlterRole(role, parseRoleOptions(false, () -> false));
+  }
+
+  /** Returns null for DEFAULT. */
+  private @Nullable String parseSettingValue() {
+    if (!tokens.accept("=")) {
+      tokens.expect("to");
+    }
+    if (tokens.accept("default")) {
+      return null;
+    }
+    return tokens.peek().kind() == Token.Kind.STRING
+        ? tokens.expectKind(Token.Kind.STRING)
+        : tokens.parseIdentifier();
   }
 
   private RoleOptions parseRoleOptions(boolean impliesLogin, BooleanSupplier otherOptionParser) {

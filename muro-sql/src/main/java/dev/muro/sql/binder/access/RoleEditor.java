@@ -1,5 +1,7 @@
 package dev.muro.sql.binder.access;
 
+import org.jspecify.annotations.Nullable;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Role;
 import dev.muro.catalog.access.ScramCredential;
@@ -55,6 +57,8 @@ final class RoleEditor {
           renameRole(context.resolveRole(access, role), newName);
       case AccessChange.DropRoles(var names, var ifExists) ->
           names.forEach(name -> dropRole(name, ifExists));
+      case AccessChange.SetPriority(var role, var priority) ->
+          setPriority(context.resolveRole(access, role), priority);
       case ChangeMembers members -> changeMembers(members);
       case AccessChange.SetPrivilegeAge(var interval) -> setPrivilegeAge(interval);
     }
@@ -81,8 +85,7 @@ final class RoleEditor {
             create.name(),
             List.of(Role.Attribute.INHERIT),
             "",
-            null,
-            Map.of()),
+            null, Map.of(), null),
         create.options());
     create.memberships().forEach(this::changeMembers);
   }
@@ -115,6 +118,15 @@ final class RoleEditor {
     applyOptions(role, options);
   }
 
+  private void setPriority(Role role, @Nullable String priority) {
+    AccessContext.checkPermitted(
+        isSuperuser, "permission denied to set parameter \"" + SessionPriority.SETTING_NAME + "\"");
+    checkNotBootstrap(role);
+    access =
+        access.putRole(
+            role.withPriority(priority == null ? null : SessionPriority.parseSetting(priority)));
+  }
+
   private static void checkNotBootstrap(Role role) {
     if (role.id() == CurrentRole.BOOTSTRAP_ID) {
       throw SqlErrors.createUnsupported("changing the user of the nodes' configuration with SQL");
@@ -142,7 +154,7 @@ final class RoleEditor {
                             (Instant)
                                 TextFormat.parse(
                                     options.validUntil(), SqlType.TIMESTAMPTZ, context.session()))),
-                role.memberships()));
+                role.memberships(), role.priority()));
   }
 
   private static String computeVerifier(String password) {
@@ -175,7 +187,7 @@ final class RoleEditor {
                 role.attributes(),
                 role.verifier(),
                 role.validUntilMicros(),
-                role.memberships()));
+                role.memberships(), role.priority()));
   }
 
   private void dropRole(String name, boolean ifExists) {

@@ -114,12 +114,12 @@ CREATE VIEW pg_catalog.pg_database AS
 
 CREATE VIEW pg_catalog.pg_roles AS
   SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, -1 rolconnlimit, '********' rolpassword,
-    rolvaliduntil, rolbypassrls, NULL::text[] rolconfig, oid
+    rolvaliduntil, rolbypassrls, CASE WHEN role_setting IS NOT NULL THEN ARRAY[role_setting] END rolconfig, oid
   FROM muro_catalog.roles;
 
 CREATE VIEW pg_catalog.pg_user AS
   SELECT rolname usename, oid usesysid, rolcreatedb usecreatedb, rolsuper usesuper, rolreplication userepl, rolbypassrls usebypassrls,
-    '********' passwd, rolvaliduntil valuntil, NULL::text[] useconfig
+    '********' passwd, rolvaliduntil valuntil, CASE WHEN role_setting IS NOT NULL THEN ARRAY[role_setting] END useconfig
   FROM muro_catalog.roles WHERE rolcanlogin;
 
 CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option FROM muro_catalog.members;
