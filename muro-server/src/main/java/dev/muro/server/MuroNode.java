@@ -439,7 +439,8 @@ public final class MuroNode implements AutoCloseable {
                 environment.controls()));
     register(
         new HttpEndpoints(
-            config.createHttpPort(credentials), data.status(),
+            config.createHttpPort(credentials),
+            data.status(),
             server::getSessionCount,
             warmUp,
             metrics,

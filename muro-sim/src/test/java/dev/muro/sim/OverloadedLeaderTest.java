@@ -1,6 +1,5 @@
 package dev.muro.sim;
 
-import java.util.List;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
@@ -13,6 +12,7 @@ import dev.muro.common.resource.AdmissionClass;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.ResourceControls;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

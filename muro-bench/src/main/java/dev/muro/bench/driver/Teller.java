@@ -1,6 +1,5 @@
 package dev.muro.bench.driver;
 
-import java.time.Duration;
 import dev.muro.bench.check.Interval;
 import dev.muro.bench.check.Outcome;
 import dev.muro.bench.check.Update;
@@ -8,6 +7,7 @@ import dev.muro.bench.check.Violations.Promise;
 import dev.muro.bench.cluster.FailoverConnection;
 import dev.muro.bench.cluster.FailureKind;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -19,6 +19,7 @@ final class Teller {
 
   /** In the overload scenario, a request that gets no connection within this time is missed. */
   private static final Duration OVERLOAD_POOL_TIMEOUT = Duration.ofMillis(50);
+
   private static final long CONFLICT_BACKOFF_MICROS = 250;
   private static final long FAILURE_BACKOFF_MICROS = 10_000;
   private static final long MAX_BACKOFF_MICROS = 200_000;
@@ -50,8 +51,7 @@ final class Teller {
     // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
     long maxWaitNanos =
         retriesRefusals ? request.getTimeoutNanos() / 2 : OVERLOAD_POOL_TIMEOUT.toNanos();
-    if (System.nanoTime() - request.intendedNanos() > maxWaitNanos
-        || !mayAttempt.getAsBoolean()) {
+    if (System.nanoTime() - request.intendedNanos() > maxWaitNanos || !mayAttempt.getAsBoolean()) {
       return false;
     }
     try {

@@ -51,7 +51,9 @@ public record AccessControl(
                   "",
                   List.of(Role.Attribute.values()),
                   "",
-                  null, Map.of(), null)),
+                  null,
+                  Map.of(),
+                  null)),
           Map.of(),
           Map.of(),
           Duration.ofHours(1).toMillis());

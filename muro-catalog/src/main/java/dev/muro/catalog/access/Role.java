@@ -54,7 +54,8 @@ public record Role(
   Role mapRoleIds(IntUnaryOperator mapping) {
     Map<Integer, Boolean> mapped = new LinkedHashMap<>();
     memberships.forEach((groupId, option) -> mapped.put(mapping.applyAsInt(groupId), option));
-    return new Role(mapping.applyAsInt(id), name, attributes, verifier, validUntilMicros, mapped, priority);
+    return new Role(
+        mapping.applyAsInt(id), name, attributes, verifier, validUntilMicros, mapped, priority);
   }
 
   /** Omits the verifier. */

@@ -1,6 +1,5 @@
 package dev.muro.catalog.postgres;
 
-import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Acl;
@@ -8,6 +7,7 @@ import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Role;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.types.DateTimes;
 import dev.muro.types.SqlArray;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.muro.common.resource;
 
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The work that passes the {@link AdmissionQueue}. Consensus, and the later requests of an admitted

@@ -83,7 +83,6 @@ public final class AdmissionQueue {
   private long lastRefusalNanos;
 
   private long windowStartNanos;
-  
 
   /** Creates a queue that admits everything until the first {@link #runTick}. */
   public AdmissionQueue(LongSupplier monotonicNanos, Metrics metrics) {
@@ -102,8 +101,7 @@ public final class AdmissionQueue {
   public @Nullable Permit tryAdmit(AdmissionClass type) {
     // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
     boolean isLoopBehind =
-        !type.isLocal()
-            && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
+        !type.isLocal() && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
     boolean isPrepare = type == AdmissionClass.REMOTE_PREPARE;
     boolean isFirst = isPrepare ? getQueue(type).isEmpty() : waitingCount.get() == 0;
     return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare))
@@ -175,7 +173,6 @@ public final class AdmissionQueue {
               + (double) (refusalCount.sumThenReset() + waitingCount.get())
                   / Math.max(1, admittedCount.sumThenReset());
       windowStartNanos = nowNanos;
-      
     }
   }
 
@@ -186,8 +183,7 @@ public final class AdmissionQueue {
     for (Waiter oldest = queue.peekFirst(); oldest != null; oldest = queue.peekFirst()) {
       long timeoutNanos =
           isShedding(type) && count < budget ? SHEDDING_TIMEOUT_NANOS : type.getTimeoutNanos();
-      if (nowNanos - oldest.arrivalNanos() < timeoutNanos
-          || (count >= budget && type.isLocal())) {
+      if (nowNanos - oldest.arrivalNanos() < timeoutNanos || (count >= budget && type.isLocal())) {
         break;
       }
       if (queue.removeFirstOccurrence(oldest)) {

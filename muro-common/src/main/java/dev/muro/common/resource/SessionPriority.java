@@ -1,9 +1,10 @@
 package dev.muro.common.resource;
 
-import java.util.stream.Stream;
-import java.util.Locale;
-import dev.muro.common.SqlState;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.util.Locale;
+import java.util.stream.Stream;
+
 /**
  * The order in which a busy node starts the transactions of its sessions, first to last. It is a
  * property of the login role.

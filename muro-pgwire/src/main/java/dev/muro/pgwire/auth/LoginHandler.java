@@ -1,7 +1,5 @@
 package dev.muro.pgwire.auth;
 
-import java.util.Objects;
-import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.ProvisionalLogin;
@@ -10,6 +8,7 @@ import dev.muro.catalog.access.ScramCredential;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.pgwire.protocol.MessageReader;
@@ -20,6 +19,7 @@ import dev.muro.types.SessionValues;
 import java.net.InetAddress;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;

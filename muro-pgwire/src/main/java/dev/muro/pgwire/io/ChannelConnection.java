@@ -144,7 +144,7 @@ final class ChannelConnection implements ClientConnection {
 
     InputJob(Runnable handler) {
       this.handler = handler;
-      }
+    }
 
     @Override
     public void startTransaction(boolean isRefused, long waitNanos) {

@@ -1,7 +1,7 @@
 package dev.muro.pgwire.io;
 
-import dev.muro.common.resource.SessionPriority;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.common.resource.Timing;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;

@@ -1,6 +1,5 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.settings.Settings;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
@@ -10,6 +9,7 @@ import dev.muro.common.resource.Admission;
 import dev.muro.common.resource.AdmissionClass;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.pgwire.settings.Settings;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,8 +50,7 @@ final class SessionAdmission {
     }
     permit = queue.tryAdmit(type);
     if (permit == null) {
-      CompletableFuture<Admission> decision =
-          queue.enqueueRequest(type);
+      CompletableFuture<Admission> decision = queue.enqueueRequest(type);
       InterruptibleFuture<Admission> outcome =
           new InterruptibleFuture<>(_ -> decision.complete(Admission.Refusal.CANCELLED));
       var _ = decision.thenAccept(outcome::complete);

@@ -1,7 +1,7 @@
 package dev.muro.pgwire.settings;
 
-import dev.muro.common.resource.SessionPriority;
 import dev.muro.common.MuroException;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.QuerySettings;
 import dev.muro.types.SessionValues;
@@ -64,7 +64,7 @@ final class SettingDefinitions {
           define(SessionValues.DATABASE, "", null),
           define(SessionValues.BOOTSTRAP_USER, "", null),
           define(SessionValues.PROVISIONAL_LOGIN, "", null),
- define(SessionPriority.SETTING_NAME, SessionPriority.NORMAL.formatSetting(), null),
+          define(SessionPriority.SETTING_NAME, SessionPriority.NORMAL.formatSetting(), null),
           // Only Settings.withRole changes these.
           define(SessionValues.ROLE, SessionValues.NO_ROLE, null),
           define(SessionValues.LOGIN_USER, "", null),

@@ -1,10 +1,10 @@
 package dev.muro.pgwire.settings;
 
-import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.SearchPath;

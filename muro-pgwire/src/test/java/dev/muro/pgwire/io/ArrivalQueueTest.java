@@ -1,15 +1,14 @@
 package dev.muro.pgwire.io;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.resource.SessionPriority;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the queue in virtual time, before a loop that serves 20 requests a millisecond. */
 class ArrivalQueueTest {
@@ -65,7 +64,8 @@ class ArrivalQueueTest {
     highPriorityShare = 0.25;
     offerLoad(3 * CAPACITY_PER_MILLISECOND, 10_000, 3000);
     assertThat(countAnswers(true)).isPositive();
-    assertThat(answers).filteredOn(answer -> answer.priority() == SessionPriority.HIGH)
+    assertThat(answers)
+        .filteredOn(answer -> answer.priority() == SessionPriority.HIGH)
         .isNotEmpty()
         .allMatch(answer -> !answer.isRefused() && answer.waitNanos() < 20 * MILLISECOND);
   }

@@ -1,12 +1,12 @@
 package dev.muro.schema.store;
 
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;

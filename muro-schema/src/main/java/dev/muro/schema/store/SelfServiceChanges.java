@@ -82,6 +82,12 @@ record SelfServiceChanges(AccessControl base, AccessControl changed) {
 
   private static Role omitPassword(Role role) {
     return new Role(
-        role.id(), role.name(), role.attributes(), "", role.validUntilMicros(), role.memberships(), role.priority());
+        role.id(),
+        role.name(),
+        role.attributes(),
+        "",
+        role.validUntilMicros(),
+        role.memberships(),
+        role.priority());
   }
 }

@@ -1,10 +1,8 @@
 package dev.muro.server.http;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import dev.muro.common.ThreadClass;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
+import dev.muro.common.ThreadClass;
 import dev.muro.common.resource.WarmUpState;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
@@ -21,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntSupplier;

@@ -106,7 +106,8 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
       return new AccessChange.SetPriority(role, parseSettingValue());
     }
     if (tokens.acceptAny("set", "reset", "in")) {
-      throw SqlErrors.createUnsupported("ALTER ROLE ... SET of another parameter than muro.priority");
+      throw SqlErrors.createUnsupported(
+          "ALTER ROLE ... SET of another parameter than muro.priority");
     }
     return new AccessChange.AlterRole(role, parseRoleOptions(false, () -> false));
   }

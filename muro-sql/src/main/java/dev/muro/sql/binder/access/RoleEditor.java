@@ -1,12 +1,11 @@
 package dev.muro.sql.binder.access;
 
-import org.jspecify.annotations.Nullable;
-import dev.muro.common.resource.SessionPriority;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Role;
 import dev.muro.catalog.access.ScramCredential;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.AccessChange;
 import dev.muro.sql.ast.AccessChange.ChangeMembers;
@@ -26,6 +25,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one statement that changes roles or their members, with PostgreSQL 15's permissions. */
 final class RoleEditor {
@@ -85,7 +85,9 @@ final class RoleEditor {
             create.name(),
             List.of(Role.Attribute.INHERIT),
             "",
-            null, Map.of(), null),
+            null,
+            Map.of(),
+            null),
         create.options());
     create.memberships().forEach(this::changeMembers);
   }
@@ -154,7 +156,8 @@ final class RoleEditor {
                             (Instant)
                                 TextFormat.parse(
                                     options.validUntil(), SqlType.TIMESTAMPTZ, context.session()))),
-                role.memberships(), role.priority()));
+                role.memberships(),
+                role.priority()));
   }
 
   private static String computeVerifier(String password) {
@@ -187,7 +190,8 @@ final class RoleEditor {
                 role.attributes(),
                 role.verifier(),
                 role.validUntilMicros(),
-                role.memberships(), role.priority()));
+                role.memberships(),
+                role.priority()));
   }
 
   private void dropRole(String name, boolean ifExists) {
