@@ -70,7 +70,7 @@ public final class IdlePolling {
   /** Polls on {@code cpus} whenever that gains, unless a CPU quota would be charged for it. */
   static void startThreads(List<Integer> cpus) {
     if (!Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, "true"))
-        || cpus.size() > Runtime.getRuntime().availableProcessors()) {
+        || CpuQuota.isBelow(cpus.size())) {
       return;
     }
     Semaphore started = new Semaphore(0);
