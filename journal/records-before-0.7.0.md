@@ -35,5 +35,5 @@ The records found none of these. They came from comparing statements with Postgr
 | A plan that statements with literals shared stored `'3'` as zero in an `interval day` column. A literal is parsed with its column's modifier, a parameter without. | Fixed in 618c00b7 |
 | One `UPDATE` let the allocator merge the slices that an operator had set. | Fixed in 7df858b2 |
 | `ATTACH PARTITION` reordered columns, and dropped an owned sequence. | 0A000 since eabf4a88 |
-| Triggers on partitions fire differently from PostgreSQL's. | Open; see [partitions](../docs/reference/partitions.md) |
-| A NULL key that is inserted into a partition gets 23514 instead of 23502, and `drop_slices` calls a partition a view. | Not checked again |
+| Triggers on partitions fire differently from PostgreSQL's. | Fixed |
+| A NULL key that is inserted into a partition gets 23514 instead of 23502, and `drop_slices` calls a partition a view. | The first is fixed |

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@code partition} of the table {@code parent}. It has no descriptor: a statement on it works on
@@ -100,6 +101,21 @@ public record TablePartition(TableDescriptor parent, Partition partition) {
     CheckConstraint check = new CheckConstraint(getName(), createCondition());
     return parent.withConstraints(
         parent.foreignKeys(), Stream.concat(parent.checks().stream(), Stream.of(check)).toList());
+  }
+
+  /** Returns the partition to which {@link #restrictParent} has restricted {@code table}, or null. */
+  public static @Nullable Partition findRestriction(TableDescriptor table) {
+    Partitioning partitioning = table.layout().partitioning();
+    if (partitioning == null) {
+      return null;
+    }
+    for (CheckConstraint check : table.checks()) {
+      Partition named = partitioning.findPartition(check.name()).orElse(null);
+      if (named != null && new TablePartition(table, named).createCondition().equals(check.condition())) {
+        return named;
+      }
+    }
+    return null;
   }
 
   /** Returns the indexes of its slices, in ascending order. The default one has that of NULL. */

@@ -71,6 +71,12 @@ public final class TriggerFunctions {
   /** Returns the arguments of {@link #specializeFor}, with NULL for the first two, NEW and OLD. */
   public static @Nullable Object[] createArguments(
       Catalog catalog, TriggerDescriptor trigger, TriggerDescriptor.Event event) {
+    return createArguments(catalog, trigger, event, trigger.tableName());
+  }
+
+  /** As above, for a row of {@code relationName}: the trigger's table, or a partition of it. */
+  public static @Nullable Object[] createArguments(
+      Catalog catalog, TriggerDescriptor trigger, TriggerDescriptor.Event event, String relationName) {
     return new @Nullable Object[] {
       null,
       null,
@@ -78,10 +84,10 @@ public final class TriggerFunctions {
       trigger.isRowLevel() ? "ROW" : "STATEMENT",
       event.name(),
       trigger.name(),
-      Schemas.splitName(catalog, trigger.tableName()).name(),
-      Schemas.splitName(catalog, trigger.tableName()).name(),
-      Schemas.getSchema(catalog, trigger.tableName()),
-      new ObjectIdentifiers(catalog).getRelationOid(trigger.tableName()),
+      Schemas.splitName(catalog, relationName).name(),
+      Schemas.splitName(catalog, relationName).name(),
+      Schemas.getSchema(catalog, relationName),
+      new ObjectIdentifiers(catalog).getRelationOid(relationName),
       (long) trigger.arguments().size(),
       trigger.arguments().isEmpty() ? null : SqlArray.ofLowerBound(0, trigger.arguments())
     };

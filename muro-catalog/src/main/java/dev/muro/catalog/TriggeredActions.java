@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * update, by a write program or in a bulk load.
  *
  * @param triggers the enabled ones, in firing order
+ * @param moveTriggers those of them that fire only if an UPDATE moves a row to another partition
  * @param incomingKeys the enabled foreign keys whose referenced values the change may remove, in
  *     firing order
  */
@@ -27,6 +28,7 @@ public record TriggeredActions(
     TableDescriptor table,
     Event event,
     List<TriggerDescriptor> triggers,
+    List<TriggerDescriptor> moveTriggers,
     List<Reference> incomingKeys) {
   /**
    * A foreign key of {@code source}. If its {@code action} changes rows, it deletes them or assigns
@@ -60,13 +62,35 @@ public record TriggeredActions(
   /** Returns the actions of {@code event}; {@code assignedColumns} are the targets of an UPDATE. */
   public static TriggeredActions find(
       Catalog catalog, TableDescriptor table, Event event, Collection<Integer> assignedColumns) {
+    // A statement that names a partition fires none of its table's statement triggers.
+    boolean namesPartition = TablePartition.findRestriction(table) != null;
+    List<TriggerDescriptor> candidates = Triggers.listTriggers(catalog, table.name());
     List<TriggerDescriptor> triggers =
-        Triggers.listTriggers(catalog, table.name()).stream()
+        candidates.stream()
             .filter(trigger -> trigger.firesOn(event, assignedColumns))
+            .filter(trigger -> trigger.isRowLevel() || !namesPartition)
+            .toList();
+    boolean mayMoveRows =
+        event == Event.UPDATE
+            && table.layout().partitioning() != null
+            && !namesPartition
+            && (assignedColumns.contains(table.layout().sliceColumn())
+                || hasBeforeRowTrigger(triggers));
+    List<TriggerDescriptor> moveTriggers =
+        candidates.stream()
+            .filter(trigger -> mayMoveRows && trigger.isRowLevel() && !triggers.contains(trigger))
+            .filter(
+                trigger ->
+                    trigger.firesOn(Event.DELETE, List.of())
+                        || trigger.firesOn(Event.INSERT, List.of()))
+            .toList();
+    List<TriggerDescriptor> allTriggers =
+        candidates.stream()
+            .filter(trigger -> triggers.contains(trigger) || moveTriggers.contains(trigger))
             .toList();
     List<Reference> references = new ArrayList<>(0);
     if (event == Event.DELETE || event == Event.UPDATE) {
-      boolean affectsAllKeys = event == Event.DELETE || hasBeforeRowTrigger(triggers);
+      boolean affectsAllKeys = event == Event.DELETE || hasBeforeRowTrigger(allTriggers);
       for (TableDescriptor source : catalog.tables().values()) {
         source.foreignKeys().stream()
             .filter(key -> key.referencedTableId() == table.id() && !key.getRules().skipsActions())
@@ -80,7 +104,7 @@ public record TriggeredActions(
     }
     references.sort(
         Comparator.comparingLong(reference -> reference.key().getRules().creationNumber()));
-    return new TriggeredActions(table, event, triggers, List.copyOf(references));
+    return new TriggeredActions(table, event, allTriggers, moveTriggers, List.copyOf(references));
   }
 
   /** Returns the actions of every INSERT, UPDATE and DELETE of {@code table}. */
@@ -88,6 +112,21 @@ public record TriggeredActions(
     List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
     return Stream.of(Event.INSERT, Event.UPDATE, Event.DELETE)
         .map(event -> find(catalog, table, event, columns))
+        .toList();
+  }
+
+  /**
+   * Returns the triggers that fire for {@code rowEvent}: the statement's event, or a half of an
+   * UPDATE that moves a row to another partition.
+   */
+  public List<TriggerDescriptor> listTriggers(Event rowEvent) {
+    boolean isMove = event == Event.UPDATE && table.layout().partitioning() != null;
+    return triggers.stream()
+        .filter(
+            trigger ->
+                rowEvent == event
+                    ? !moveTriggers.contains(trigger)
+                    : isMove && trigger.isRowLevel() && trigger.firesOn(rowEvent, List.of()))
         .toList();
   }
 

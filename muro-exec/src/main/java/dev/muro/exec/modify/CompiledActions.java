@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The executable form of {@link TriggeredActions}, with the conversions of its rows. Thread-safe.
@@ -27,6 +28,9 @@ final class CompiledActions {
   final List<QueuedEvent.RowTrigger> afterRowAfterKeys;
   final List<QueuedEvent.StatementTrigger> afterStatement;
 
+  /** Null unless the table is partitioned. The lists of row triggers then cover moves too. */
+  final @Nullable PartitionRouter router;
+
   /** The table's column for each field of NEW and OLD. */
   final int[] visibleColumns;
 
@@ -34,6 +38,7 @@ final class CompiledActions {
 
   CompiledActions(Catalog catalog, TriggeredActions definition) {
     this.definition = definition;
+    this.router = PartitionRouter.create(definition.table());
     this.beforeStatement = compileTriggers(catalog, definition, true, false);
     this.beforeRow = compileTriggers(catalog, definition, true, true);
     List<QueuedEvent.RowTrigger> afterRow =
@@ -42,10 +47,10 @@ final class CompiledActions {
             .toList();
     this.afterRowBeforeKeys =
         afterRow.stream()
-            .takeWhile(
+            .filter(
                 event -> event.trigger().getDescriptor().name().compareTo(KEY_TRIGGER_NAME) < 0)
             .toList();
-    this.afterRowAfterKeys = afterRow.subList(afterRowBeforeKeys.size(), afterRow.size());
+    this.afterRowAfterKeys = afterRow.stream().filter(event -> !afterRowBeforeKeys.contains(event)).toList();
     this.keyRemovals =
         definition.incomingKeys().stream()
             .map(
@@ -107,11 +112,15 @@ final class CompiledActions {
     return result;
   }
 
-  private static List<CompiledTrigger> compileTriggers(
+  private List<CompiledTrigger> compileTriggers(
       Catalog catalog, TriggeredActions actions, boolean isBefore, boolean isRowLevel) {
-    return actions.triggers().stream()
-        .filter(trigger -> trigger.isBefore() == isBefore && trigger.isRowLevel() == isRowLevel)
-        .map(trigger -> new CompiledTrigger(catalog, trigger, actions.event()))
+    return Stream.of(actions.event(), TriggerDescriptor.Event.DELETE, TriggerDescriptor.Event.INSERT)
+        .distinct()
+        .flatMap(
+            event ->
+                actions.listTriggers(event).stream()
+                    .filter(trigger -> trigger.isBefore() == isBefore && trigger.isRowLevel() == isRowLevel)
+                    .map(trigger -> new CompiledTrigger(catalog, trigger, event, router)))
         .toList();
   }
 }

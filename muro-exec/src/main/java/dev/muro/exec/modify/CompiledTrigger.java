@@ -10,6 +10,9 @@ import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import static java.util.Objects.requireNonNull;
 
 /** A trigger that is ready to fire for one event. Thread-safe. */
 final class CompiledTrigger {
@@ -18,7 +21,18 @@ final class CompiledTrigger {
   private final @Nullable Object[] arguments;
   private final @Nullable Evaluator condition;
 
-  CompiledTrigger(Catalog catalog, TriggerDescriptor descriptor, TriggerDescriptor.Event event) {
+  private final Catalog catalog;
+  private final TriggerDescriptor.Event event;
+
+  /** Null unless it fires for the rows of a partitioned table. */
+  private final @Nullable PartitionRouter router;
+
+  private final Map<String, @Nullable Object[]> argumentsByPartition = new ConcurrentHashMap<>(0);
+
+  CompiledTrigger(Catalog catalog, TriggerDescriptor descriptor, TriggerDescriptor.Event event, @Nullable PartitionRouter router) {
+    this.catalog = catalog;
+    this.event = event;
+    this.router = descriptor.isRowLevel() ? router : null;
     this.descriptor = descriptor;
     this.routineKey = TriggerFunctions.formatRoutineKey(descriptor);
     this.arguments = TriggerFunctions.createArguments(catalog, descriptor, event);
@@ -30,6 +44,10 @@ final class CompiledTrigger {
     return descriptor;
   }
 
+  TriggerDescriptor.Event getEvent() {
+    return event;
+  }
+
   /** Returns whether WHEN holds. {@code conditionRow} is only asked if the trigger has one. */
   boolean isConditionTrue(Supplier<@Nullable Object[]> conditionRow, EvaluationContext evaluation) {
     return condition == null || condition.isTrue(conditionRow.get(), evaluation);
@@ -38,7 +56,17 @@ final class CompiledTrigger {
   /** Calls the function, and returns its record. */
   @Nullable SqlArray callFunction(
       @Nullable Object oldRecord, @Nullable Object newRecord, RoutineAccess routines) {
-    @Nullable Object[] values = arguments.clone();
+    String partition =
+        router == null
+            ? null
+            : router.routeRecord((SqlArray) requireNonNull(oldRecord == null ? newRecord : oldRecord));
+    @Nullable Object[] values =
+        (partition == null
+                ? arguments
+                : argumentsByPartition.computeIfAbsent(
+                    partition,
+                    name -> TriggerFunctions.createArguments(catalog, descriptor, event, name)))
+            .clone();
     values[0] = newRecord;
     values[1] = oldRecord;
     return (SqlArray) routines.callRoutine(routineKey, values);

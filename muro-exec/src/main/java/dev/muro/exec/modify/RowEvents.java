@@ -9,6 +9,10 @@ import dev.muro.types.RoutineAccess;
 import dev.muro.types.SqlArray;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.catalog.TriggerDescriptor.Event;
 
 /**
  * The rows that one modification inserts, updates or deletes, as its triggers and referential
@@ -58,8 +62,31 @@ final class RowEvents {
    */
   boolean fireBeforeTriggers(
       @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    if (!callBeforeTriggers(actions.definition.event(), oldRow, newRow)) {
+      return false;
+    }
+    if (isMove(oldRow, newRow)) {
+      if (!callBeforeTriggers(Event.DELETE, oldRow, null)) {
+        return false;
+      }
+      if (!callBeforeTriggers(Event.INSERT, null, newRow)) {
+        throw new MuroException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a BEFORE INSERT trigger cannot skip a row that an UPDATE moves to another partition");
+      }
+    }
+    if (oldRow != null) {
+      queue.checkUnchanged(actions.definition.table(), oldRow);
+    }
+    return true;
+  }
+
+  private boolean callBeforeTriggers(
+      Event event, @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    String partition = event == Event.INSERT ? findPartition(newRow) : null;
     for (CompiledTrigger trigger : actions.beforeRow) {
-      if (trigger.isConditionTrue(() -> actions.createConditionRow(oldRow, newRow), evaluation)) {
+      if (trigger.getEvent() == event
+          && trigger.isConditionTrue(() -> actions.createConditionRow(oldRow, newRow), evaluation)) {
         SqlArray result =
             trigger.callFunction(
                 actions.toRecord(oldRow),
@@ -71,12 +98,30 @@ final class RowEvents {
         for (int field = 0; newRow != null && field < result.size(); field++) {
           newRow[actions.visibleColumns[field]] = result.get(field);
         }
+        if (partition != null && !partition.equals(findPartition(newRow))) {
+          throw new MuroException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "moving row to another partition during a BEFORE FOR EACH ROW trigger is not supported");
+        }
       }
     }
-    if (oldRow != null) {
-      queue.checkUnchanged(actions.definition.table(), oldRow);
-    }
     return true;
+  }
+
+  /** As in PostgreSQL, an UPDATE that changes a row's partition deletes and inserts the row. */
+  private boolean isMove(
+      @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    PartitionRouter router = actions.router;
+    return router != null
+        && router.target() == null
+        && oldRow != null
+        && newRow != null
+        && !Objects.equals(findPartition(oldRow), findPartition(newRow));
+  }
+
+  private @Nullable String findPartition(@Nullable Object @Nullable [] row) {
+    PartitionRouter router = actions.router;
+    return router == null || row == null ? null : router.findOwner(row[router.keyColumn()]);
   }
 
   /** Queues the AFTER ROW triggers and foreign key events of a change that will be written. */
@@ -95,11 +140,14 @@ final class RowEvents {
       List<QueuedEvent.RowTrigger> events,
       @Nullable Object @Nullable [] oldRow,
       @Nullable Object @Nullable [] newRow) {
+    boolean isMove = !events.isEmpty() && isMove(oldRow, newRow);
     for (QueuedEvent.RowTrigger event : events) {
-      if (event
-          .trigger()
-          .isConditionTrue(() -> actions.createConditionRow(oldRow, newRow), evaluation)) {
-        queue.addEntry(event, actions.toRecord(oldRow), actions.toRecord(newRow));
+      Event kind = event.trigger().getEvent();
+      @Nullable Object[] before = kind == Event.INSERT ? null : oldRow;
+      @Nullable Object[] after = kind == Event.DELETE ? null : newRow;
+      if (isMove == (kind != actions.definition.event())
+          && event.trigger().isConditionTrue(() -> actions.createConditionRow(before, after), evaluation)) {
+        queue.addEntry(event, actions.toRecord(before), actions.toRecord(after));
       }
     }
   }

@@ -42,6 +42,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import dev.muro.catalog.TablePartition;
 
 /** Checks NOT NULL, CHECK and foreign key constraints within a transaction. */
 public final class ConstraintChecker {
@@ -71,12 +72,13 @@ public final class ConstraintChecker {
   }
 
   public void checkValues(TableDescriptor table, List<@Nullable Object[]> rows) {
-    checkValues(table, rows, null);
+    // As in PostgreSQL, a row that is inserted into a partition meets its other constraints first.
+    checkValues(table, rows, null, TablePartition.findRestriction(table) == null);
   }
 
   /** Checks the constraints within {@code loadedColumns}, or all if that is null. */
-  void checkValues(
-      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns) {
+  private void checkValues(
+      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns, boolean routesRows) {
     List<CheckConstraint> checks =
         loadedColumns == null
             ? table.checks()
@@ -84,7 +86,7 @@ public final class ConstraintChecker {
                 .filter(check -> check.listColumns().stream().allMatch(loadedColumns::get))
                 .toList();
     boolean checksPartition =
-        table.layout().partitioning() != null
+        routesRows && table.layout().partitioning() != null
             && (loadedColumns == null || loadedColumns.get(table.layout().sliceColumn()));
     for (@Nullable Object[] row : rows) {
       if (checksPartition && !table.layout().hasPartitionFor(row)) {
@@ -121,7 +123,7 @@ public final class ConstraintChecker {
   void checkUpdatedValues(
       TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns) {
     try {
-      checkValues(table, rows, loadedColumns);
+      checkValues(table, rows, loadedColumns, /* routesRows= */ true);
     } catch (ConstraintViolationException violation) {
       if (loadedColumns != null && rows.size() > 1) {
         rows.forEach(
@@ -135,7 +137,7 @@ public final class ConstraintChecker {
                 .readAllRows();
         wholeRows.forEach(
             whole -> loadedColumns.stream().forEach(column -> whole[column] = row[column]));
-        checkValues(table, wholeRows, loadedColumns);
+        checkValues(table, wholeRows, loadedColumns, /* routesRows= */ true);
       }
       throw violation;
     }
