@@ -103,7 +103,9 @@ public record TablePartition(TableDescriptor parent, Partition partition) {
         parent.foreignKeys(), Stream.concat(parent.checks().stream(), Stream.of(check)).toList());
   }
 
-  /** Returns the partition to which {@link #restrictParent} has restricted {@code table}, or null. */
+  /**
+   * Returns the partition to which {@link #restrictParent} has restricted {@code table}, or null.
+   */
   public static @Nullable Partition findRestriction(TableDescriptor table) {
     Partitioning partitioning = table.layout().partitioning();
     if (partitioning == null) {
@@ -111,7 +113,8 @@ public record TablePartition(TableDescriptor parent, Partition partition) {
     }
     for (CheckConstraint check : table.checks()) {
       Partition named = partitioning.findPartition(check.name()).orElse(null);
-      if (named != null && new TablePartition(table, named).createCondition().equals(check.condition())) {
+      if (named != null
+          && new TablePartition(table, named).createCondition().equals(check.condition())) {
         return named;
       }
     }

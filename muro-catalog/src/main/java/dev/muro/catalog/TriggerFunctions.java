@@ -76,7 +76,10 @@ public final class TriggerFunctions {
 
   /** As above, for a row of {@code relationName}: the trigger's table, or a partition of it. */
   public static @Nullable Object[] createArguments(
-      Catalog catalog, TriggerDescriptor trigger, TriggerDescriptor.Event event, String relationName) {
+      Catalog catalog,
+      TriggerDescriptor trigger,
+      TriggerDescriptor.Event event,
+      String relationName) {
     return new @Nullable Object[] {
       null,
       null,

@@ -10,6 +10,7 @@ import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.batch.BatchService;
 import dev.muro.engine.copy.FirstLoadLayout;
 import dev.muro.engine.slice.LayoutPolicy;
+import dev.muro.engine.slice.SliceLimits;
 import dev.muro.engine.slice.SliceMaintainer;
 import dev.muro.engine.transaction.SnapshotConflicts;
 import dev.muro.exec.ExecutionLimits;
@@ -231,7 +232,11 @@ public record SqlServices(
         "temporary schemas", () -> engine.temporarySchemas().dropUnusedSchemas(engine));
     slices.complete(
         new SliceMaintainer(
-            environment.nodeId(), engine, data.replicas().getAdmin(), layoutPolicy));
+            environment.nodeId(),
+            engine,
+            data.replicas().getAdmin(),
+            layoutPolicy,
+            SliceLimits.DEFAULT));
     refreshTasks.put("slices", slices.resultNow()::maintainTables);
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
     return new SqlServices(engine, cluster, sequences, refreshTasks);

@@ -9,6 +9,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.engine.slice.DocumentColumns;
 import dev.muro.engine.slice.LayoutPolicy;
 import dev.muro.engine.slice.MonthlySlices;
 import dev.muro.jobs.Timers;
@@ -27,7 +28,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,11 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class FirstLoadLayout {
   private static final Logger LOG = LoggerFactory.getLogger(FirstLoadLayout.class);
   private static final String REASON = "lay out the table for its first load";
-
-  /**
-   * The mean size from which a column's values outweigh the key and the lookup of their own entry.
-   */
-  private static final long MIN_DOCUMENT_BYTES = 1024;
 
   /** Longer than a rewrite waits for the table's open transactions. */
   private static final Duration REWRITE_TIMEOUT = Duration.ofSeconds(30);
@@ -84,7 +79,16 @@ public final class FirstLoadLayout {
    */
   public LayoutChange.@Nullable Fragment chooseLayout(
       Catalog catalog, TableDescriptor table, List<@Nullable Object[]> rows, boolean isFull) {
-    List<Integer> documents = isFull ? listDocumentColumns(table, rows) : List.of();
+    List<Integer> documents =
+        isFull
+            ? DocumentColumns.listColumns(
+                table,
+                column ->
+                    rows.stream()
+                        .mapToLong(row -> Values.estimateHeapBytes(row[column]))
+                        .average()
+                        .orElse(0))
+            : List.of();
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
     LayoutChange.Fragment separated =
         documents.isEmpty() ? unchanged : unchanged.withColumnGroups(List.of(documents));
@@ -115,18 +119,6 @@ public final class FirstLoadLayout {
       LOG.debug("A load keeps its table's layout after SQLSTATE {}", e.getSqlState());
       return null;
     }
-  }
-
-  private static List<Integer> listDocumentColumns(
-      TableDescriptor table, List<@Nullable Object[]> rows) {
-    return IntStream.range(0, table.columns().size())
-        .filter(
-            column ->
-                rows.stream().mapToLong(row -> Values.estimateHeapBytes(row[column])).sum()
-                    >= MIN_DOCUMENT_BYTES * rows.size())
-        .filter(column -> !table.getClusteredIndex().columns().contains(column))
-        .boxed()
-        .toList();
   }
 
   private boolean isEmpty(TableDescriptor table) {

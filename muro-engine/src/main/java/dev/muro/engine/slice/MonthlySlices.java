@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,8 +33,8 @@ public final class MonthlySlices {
   /** A month gets its bound this long before it begins, while its slice is still empty. */
   private static final Duration LEAD_TIME = Duration.ofDays(7);
 
-  /** The rows of a first load that are older than this many months share the first slice. */
-  private static final int MAX_LOADED_MONTH_COUNT = 120;
+  /** The rows that are older than this many months share the first slice. */
+  static final int MAX_MONTH_COUNT = 120;
 
   /** Rows that are ordered by time can mix two months at their bound. */
   private static final int MIN_SAMPLED_MONTH_COUNT = 3;
@@ -105,7 +106,7 @@ public final class MonthlySlices {
     Months months = new Months(table.columns().get(column).type().kind());
     List<YearMonth> boundMonths = new ArrayList<>();
     for (YearMonth month = YearMonth.from(now.plus(LEAD_TIME)).plusMonths(1);
-        month.isAfter(oldest) && boundMonths.size() < MAX_LOADED_MONTH_COUNT;
+        month.isAfter(oldest) && boundMonths.size() < MAX_MONTH_COUNT;
         month = month.minusMonths(1)) {
       if (!month.isAfter(gapStart) || !month.isBefore(present)) {
         boundMonths.addFirst(month);
@@ -159,6 +160,22 @@ public final class MonthlySlices {
 
   private static Months getMonths(TableDescriptor table, int column) {
     return new Months(table.columns().get(column).type().kind());
+  }
+
+  /**
+   * Returns the change that gives the present month of the unsliced {@code table} a slice. The
+   * older rows keep their key space, and need no directory entries.
+   */
+  static LayoutChange.Fragment addFirstBounds(
+      TableDescriptor table, int column, LocalDateTime now) {
+    LayoutChange.Fragment change = addNextBound(table, column, now);
+    Months months = getMonths(table, column);
+    Set<Bytes> bounds = new TreeSet<>(change.sliceBounds());
+    bounds.add(months.encodeStart(YearMonth.from(now)));
+    bounds.add(months.encodeStart(YearMonth.from(now).plusMonths(1)));
+    return change
+        .withSlices(column, List.copyOf(bounds))
+        .withWholeSlices(table, /* hasHistory= */ true);
   }
 
   /**

@@ -6,14 +6,12 @@ import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.SliceState;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
-import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +28,6 @@ record SliceClosing(
     Map<Integer, SliceProfile> profiles,
     int presentSlice,
     boolean keepsPredictions) {
-  /** A reader of a slice without an index sorts this many rows in about a millisecond. */
-  private static final long MAX_SORTED_ROW_COUNT = 2048;
-
   /** A past slice whose newest row is this near its end is not the one that receives insertions. */
   private static final Duration MAX_FINAL_GAP = Duration.ofDays(1);
 
@@ -54,9 +49,7 @@ record SliceClosing(
         boolean keepsRanges = keepsPredictions && state.hasBoundedKeys();
         if (profile != null && slice < closedEnd) {
           state =
-              new SliceState(
-                  true,
-                  profile.maxRowsPerParent() <= MAX_SORTED_ROW_COUNT,
+              profile.createClosedState(
                   areKeysAscending && !keepsRanges ? profile.keyRanges() : state.keyRanges());
         } else if (slice == receivingSlice) {
           state = areKeysAscending && !isCovering(state, profile) ? SliceState.PROBED : state;
@@ -88,15 +81,17 @@ record SliceClosing(
     if (profile == null || slice == presentSlice) {
       return false;
     }
+    if (slice == 0
+        && getState(slice).coversAllKeys()
+        && Months.toDateTime(profile.maxValue()) != null) {
+      // This is the history of a table that was sliced late, which is cut once it is closed.
+      return true;
+    }
     LocalDateTime last = Months.toDateTime(profile.maxValue());
     LocalDateTime end = Months.decodeBound(table.layout().getSliceValues(slice).end());
     return last != null && end != null && !last.plus(MAX_FINAL_GAP).isBefore(end);
   }
 
-  /**
-   * Returns whether the highest value of some key column rises from slice to slice. Otherwise the
-   * ranges would not exclude new keys, and each insertion would probe every slice.
-   */
   private boolean areKeysAscending(int newest) {
     List<List<Span>> rangesBySlice = new ArrayList<>();
     for (int slice = 0; slice <= newest; slice++) {
@@ -110,20 +105,6 @@ record SliceClosing(
         rangesBySlice.add(requireNonNull(ranges));
       }
     }
-    int columnCount = rangesBySlice.stream().mapToInt(List::size).min().orElse(0);
-    return IntStream.range(0, columnCount).anyMatch(column -> isAscending(rangesBySlice, column));
-  }
-
-  /** Returns whether the ends of the ranges at {@code distance} from the last column ascend. */
-  private static boolean isAscending(List<List<Span>> rangesBySlice, int distance) {
-    Bytes previous = Bytes.EMPTY;
-    for (List<Span> ranges : rangesBySlice) {
-      Span range = ranges.reversed().get(distance);
-      if (range.start().isEmpty() || range.end().compareTo(previous) <= 0) {
-        return false;
-      }
-      previous = range.end();
-    }
-    return true;
+    return SliceProfile.areKeysAscending(rangesBySlice);
   }
 }

@@ -17,9 +17,11 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.batch.BackgroundSql;
+import dev.muro.planner.statistics.ColumnStatistics;
 import dev.muro.replica.GroupAdmin;
 import java.time.Duration;
 import java.time.LocalDateTime;
+import java.time.YearMonth;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,20 +37,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Closes the past slices of the tables that are sliced by time. With {@link
- * LayoutPolicy#slicesHistories}, it also slices the histories that have grown large, and gives them
- * their next bound. The node that leads the start of a table's keys maintains it.
+ * LayoutPolicy#slicesHistories}, it also slices the histories that have grown large, cuts their
+ * past into months, and gives them their next bound. The node that leads the start of a table's
+ * keys maintains it.
  */
 public final class SliceMaintainer {
   private static final Logger LOG = LoggerFactory.getLogger(SliceMaintainer.class);
 
-  /** Below this size, a rewrite costs more than the directory entries and indexes that it saves. */
-  private static final long MIN_CLOSED_BYTES = 8 << 20;
-
   /** Rows that are this many times the size of their directory are not scanned to shrink it. */
   private static final int MIN_SIZE_BY_DIRECTORY = 10;
 
-  /** A smaller table is cached, scanned and deleted quickly without slices. */
-  private static final long MIN_HISTORY_BYTES = 256 << 20;
+  /** A cut moves at most this fraction of a large table, unless one month is larger. */
+  private static final int CUT_DIVISOR = 10;
 
   /**
    * A load has ended if the past slices have changed by less than a hundredth in this time. They
@@ -65,6 +65,7 @@ public final class SliceMaintainer {
   private final NodeId self;
   private final EngineServices services;
   private final GroupAdmin admin;
+  private final SliceLimits limits;
   private final Supplier<CompletableFuture<LayoutPolicy>> policySource;
 
   /** By table identifier. Confined to the thread of {@link #maintainTables}. */
@@ -73,11 +74,16 @@ public final class SliceMaintainer {
   /** The tables whose closing has been postponed once. Confined like {@link #observations}. */
   private final Set<Integer> postponedTableIds = new HashSet<>();
 
+  /** The first key spaces of the slices that have proven to hold one month. Confined likewise. */
+  private final Set<Integer> uncutKeySpaceIds = new HashSet<>();
+
   public SliceMaintainer(
       NodeId self,
       EngineServices services,
       GroupAdmin admin,
-      Supplier<CompletableFuture<LayoutPolicy>> policySource) {
+      Supplier<CompletableFuture<LayoutPolicy>> policySource,
+      SliceLimits limits) {
+    this.limits = limits;
     this.self = self;
     this.services = services;
     this.admin = admin;
@@ -125,11 +131,8 @@ public final class SliceMaintainer {
   private void maintainTable(Catalog catalog, TableDescriptor table, boolean slicesHistories) {
     TableLayout layout = table.layout();
     if (!layout.isSliced()) {
-      if (slicesHistories && estimateSize(layout.listKeySpaces()) >= MIN_HISTORY_BYTES) {
-        int column = MonthlySlices.findTimeColumn(catalog, table).orElseThrow();
-        LayoutChange.Fragment change = MonthlySlices.addNextBound(table, column, getNow());
-        var _ =
-            startChange(catalog, change.withWholeSlices(table, /* hasHistory= */ true), "slice");
+      if (slicesHistories) {
+        startSlicing(catalog, table);
       }
       return;
     }
@@ -143,7 +146,65 @@ public final class SliceMaintainer {
     }
     if (isDueToClose(table)) {
       var _ = startClosing(catalog, table, setsBounds, /* mayPostpone= */ true);
+    } else if (setsBounds) {
+      startCut(catalog, table);
     }
+  }
+
+  /** A history with documents is sliced early, while few of them have to move. */
+  private void startSlicing(Catalog catalog, TableDescriptor table) {
+    long sizeBytes = estimateSize(table.layout().listKeySpaces());
+    if (sizeBytes < limits.minClosedBytes()) {
+      return;
+    }
+    List<ColumnStatistics> columns = services.statistics().getStatistics(table).columns();
+    List<Integer> documents =
+        table.layout().isFragmented()
+            ? List.of()
+            : DocumentColumns.listColumns(
+                table, column -> column < columns.size() ? columns.get(column).encodedBytes() : 0);
+    if (sizeBytes >= limits.minHistoryBytes() || !documents.isEmpty()) {
+      int column = MonthlySlices.findTimeColumn(catalog, table).orElseThrow();
+      LayoutChange.Fragment change = MonthlySlices.addFirstBounds(table, column, getNow());
+      var _ =
+          startChange(
+              catalog,
+              documents.isEmpty() ? change : change.withColumnGroups(List.of(documents)),
+              "slice");
+    }
+  }
+
+  /** Starts the next cut of the newest closed slice that has rows of several months. */
+  private void startCut(Catalog catalog, TableDescriptor table) {
+    TableLayout layout = table.layout();
+    for (int slice = layout.slices().size() - 1; slice >= 0; slice--) {
+      List<Integer> keySpaceIds = layout.slices().get(slice).keySpaceIds();
+      if (!layout.slices().get(slice).isClosed()
+          || !SliceCut.spansMonths(layout, slice)
+          || uncutKeySpaceIds.contains(keySpaceIds.getFirst())) {
+        continue;
+      }
+      long sizeBytes = estimateSize(keySpaceIds);
+      if (sizeBytes >= limits.minClosedBytes() && services.rewrites().haveDisksSpareSpace()) {
+        long maxMovedBytes =
+            Math.max(limits.minHistoryBytes(), estimateSize(layout.listKeySpaces()) / CUT_DIVISOR);
+        LayoutChange change =
+            new SliceCut(
+                    table,
+                    slice,
+                    YearMonth.from(getNow()).minusMonths(MonthlySlices.MAX_MONTH_COUNT),
+                    createProfiler(catalog, table)::measureRows)
+                .chooseCut((double) maxMovedBytes / sizeBytes);
+        if (startChange(catalog, change, "cut months off the history of").isPresent()) {
+          return;
+        }
+        uncutKeySpaceIds.add(keySpaceIds.getFirst());
+      }
+    }
+  }
+
+  private SliceProfiler createProfiler(Catalog catalog, TableDescriptor table) {
+    return new SliceProfiler(new BackgroundSql(services), catalog, table);
   }
 
   private boolean isDueToClose(TableDescriptor table) {
@@ -154,7 +215,7 @@ public final class SliceMaintainer {
             .flatMap(slice -> slice.keySpaceIds().stream())
             .toList();
     long sizeBytes = keySpaceIds.isEmpty() ? 0 : estimateSize(keySpaceIds);
-    if (sizeBytes < (layout.listClosedKeySpaces().isEmpty() ? MIN_CLOSED_BYTES : 1)) {
+    if (sizeBytes < (layout.listClosedKeySpaces().isEmpty() ? limits.minClosedBytes() : 1)) {
       return false;
     }
     long nowNanos = services.clock().getMonotonicNanos();
@@ -162,7 +223,7 @@ public final class SliceMaintainer {
     if (last == null
         || !last.layout().equals(layout)
         || (last.isUsed()
-            ? sizeBytes > 2 * Math.max(last.sizeBytes(), MIN_CLOSED_BYTES)
+            ? sizeBytes > 2 * Math.max(last.sizeBytes(), limits.minClosedBytes())
                 || nowNanos - last.sinceNanos() > RETRY_INTERVAL.toNanos()
             : Math.abs(sizeBytes - last.sizeBytes()) > last.sizeBytes() / 100)) {
       observations.put(table.id(), new Observation(layout, sizeBytes, nowNanos, false));
@@ -197,17 +258,17 @@ public final class SliceMaintainer {
   private Optional<Long> startClosing(
       Catalog catalog, TableDescriptor table, boolean mergesEmptySlices, boolean mayPostpone) {
     TableLayout layout = table.layout();
-    if (!SliceProfile.canMeasure(table.columns().get(layout.sliceColumn()).type())) {
+    if (!SliceProfiler.canMeasure(table.columns().get(layout.sliceColumn()).type())) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "closing slices needs a slice column of an integer, numeric, text, date or timestamp type");
     }
     int presentSlice = findPresentSlice(table);
-    BackgroundSql sql = new BackgroundSql(services);
+    SliceProfiler profiler = createProfiler(catalog, table);
     List<Integer> filledSlices =
         IntStream.range(0, layout.slices().size())
             .filter(slice -> !layout.slices().get(slice).isClosed())
-            .filter(slice -> SliceProfile.hasRows(sql, catalog, table, slice))
+            .filter(slice -> profiler.hasRows(layout.getSliceValues(slice)))
             .boxed()
             .toList();
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
@@ -233,7 +294,7 @@ public final class SliceMaintainer {
     }
     Map<Integer, SliceProfile> profiles = new HashMap<>();
     for (int slice : filledSlices) {
-      SliceProfile profile = SliceProfile.measureSlice(sql, catalog, table, slice);
+      SliceProfile profile = profiler.measureRows(layout.getSliceValues(slice));
       if (profile != null) {
         profiles.put(slice, profile);
       }
@@ -248,7 +309,7 @@ public final class SliceMaintainer {
     List<Integer> narrowIds =
         table.layout().slices().stream().map(slice -> slice.keySpaceIds().getFirst()).toList();
     return estimateSize(List.of(table.id()))
-        <= Math.max(MIN_CLOSED_BYTES, estimateSize(narrowIds) / MIN_SIZE_BY_DIRECTORY);
+        <= Math.max(limits.minClosedBytes(), estimateSize(narrowIds) / MIN_SIZE_BY_DIRECTORY);
   }
 
   private Optional<Long> startChange(Catalog catalog, LayoutChange change, String action) {

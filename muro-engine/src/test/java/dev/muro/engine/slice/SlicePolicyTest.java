@@ -94,6 +94,7 @@ class SlicePolicyTest {
   private static SliceProfile createProfile(
       long minId, long maxId, long maxRowsPerParent, String lastDay) {
     return new SliceProfile(
+        maxId - minId + 1,
         maxRowsPerParent,
         List.of(new Span(KeyCodec.encode(minId), KeyCodec.encode(maxId).successor())),
         LocalDate.parse(lastDay));

@@ -9,8 +9,8 @@ import dev.muro.types.SqlArray;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The executable form of {@link TriggeredActions}, with the conversions of its rows. Thread-safe.
@@ -47,10 +47,10 @@ final class CompiledActions {
             .toList();
     this.afterRowBeforeKeys =
         afterRow.stream()
-            .filter(
-                event -> event.trigger().getDescriptor().name().compareTo(KEY_TRIGGER_NAME) < 0)
+            .filter(event -> event.trigger().getDescriptor().name().compareTo(KEY_TRIGGER_NAME) < 0)
             .toList();
-    this.afterRowAfterKeys = afterRow.stream().filter(event -> !afterRowBeforeKeys.contains(event)).toList();
+    this.afterRowAfterKeys =
+        afterRow.stream().filter(event -> !afterRowBeforeKeys.contains(event)).toList();
     this.keyRemovals =
         definition.incomingKeys().stream()
             .map(
@@ -114,12 +114,15 @@ final class CompiledActions {
 
   private List<CompiledTrigger> compileTriggers(
       Catalog catalog, TriggeredActions actions, boolean isBefore, boolean isRowLevel) {
-    return Stream.of(actions.event(), TriggerDescriptor.Event.DELETE, TriggerDescriptor.Event.INSERT)
+    return Stream.of(
+            actions.event(), TriggerDescriptor.Event.DELETE, TriggerDescriptor.Event.INSERT)
         .distinct()
         .flatMap(
             event ->
                 actions.listTriggers(event).stream()
-                    .filter(trigger -> trigger.isBefore() == isBefore && trigger.isRowLevel() == isRowLevel)
+                    .filter(
+                        trigger ->
+                            trigger.isBefore() == isBefore && trigger.isRowLevel() == isRowLevel)
                     .map(trigger -> new CompiledTrigger(catalog, trigger, event, router)))
         .toList();
   }

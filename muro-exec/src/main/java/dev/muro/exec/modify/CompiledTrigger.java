@@ -1,5 +1,7 @@
 package dev.muro.exec.modify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggerFunctions;
@@ -8,11 +10,10 @@ import dev.muro.types.RoutineAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A trigger that is ready to fire for one event. Thread-safe. */
 final class CompiledTrigger {
@@ -29,7 +30,11 @@ final class CompiledTrigger {
 
   private final Map<String, @Nullable Object[]> argumentsByPartition = new ConcurrentHashMap<>(0);
 
-  CompiledTrigger(Catalog catalog, TriggerDescriptor descriptor, TriggerDescriptor.Event event, @Nullable PartitionRouter router) {
+  CompiledTrigger(
+      Catalog catalog,
+      TriggerDescriptor descriptor,
+      TriggerDescriptor.Event event,
+      @Nullable PartitionRouter router) {
     this.catalog = catalog;
     this.event = event;
     this.router = descriptor.isRowLevel() ? router : null;
@@ -59,7 +64,8 @@ final class CompiledTrigger {
     String partition =
         router == null
             ? null
-            : router.routeRecord((SqlArray) requireNonNull(oldRecord == null ? newRecord : oldRecord));
+            : router.routeRecord(
+                (SqlArray) requireNonNull(oldRecord == null ? newRecord : oldRecord));
     @Nullable Object[] values =
         (partition == null
                 ? arguments

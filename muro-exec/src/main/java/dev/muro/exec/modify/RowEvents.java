@@ -3,16 +3,16 @@ package dev.muro.exec.modify;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor.Event;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.table.IndexKeys;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.SqlArray;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
-import dev.muro.catalog.TriggerDescriptor.Event;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one modification inserts, updates or deletes, as its triggers and referential
@@ -86,7 +86,8 @@ final class RowEvents {
     String partition = event == Event.INSERT ? findPartition(newRow) : null;
     for (CompiledTrigger trigger : actions.beforeRow) {
       if (trigger.getEvent() == event
-          && trigger.isConditionTrue(() -> actions.createConditionRow(oldRow, newRow), evaluation)) {
+          && trigger.isConditionTrue(
+              () -> actions.createConditionRow(oldRow, newRow), evaluation)) {
         SqlArray result =
             trigger.callFunction(
                 actions.toRecord(oldRow),
@@ -146,7 +147,9 @@ final class RowEvents {
       @Nullable Object[] before = kind == Event.INSERT ? null : oldRow;
       @Nullable Object[] after = kind == Event.DELETE ? null : newRow;
       if (isMove == (kind != actions.definition.event())
-          && event.trigger().isConditionTrue(() -> actions.createConditionRow(before, after), evaluation)) {
+          && event
+              .trigger()
+              .isConditionTrue(() -> actions.createConditionRow(before, after), evaluation)) {
         queue.addEntry(event, actions.toRecord(before), actions.toRecord(after));
       }
     }

@@ -12,6 +12,9 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.SqlEngine;
+import dev.muro.engine.slice.LayoutPolicy;
+import dev.muro.engine.slice.SliceLimits;
+import dev.muro.engine.slice.SliceMaintainer;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.net.RelayingTransport;
@@ -158,6 +161,18 @@ final class SqlNode {
   /** Polls the catalog as often as a real node does. Other simulations save those messages. */
   void startCatalogPolling() {
     scheduleRefresh(catalogRefresh, Duration.ofMillis(500).toNanos());
+  }
+
+  /** Slices, closes and cuts histories that are as small as {@code limits}. */
+  void startSliceMaintenance(SliceLimits limits) {
+    SliceMaintainer maintainer =
+        new SliceMaintainer(
+            id,
+            services,
+            data.replicas().getAdmin(),
+            () -> CompletableFuture.completedFuture(new LayoutPolicy(true, true)),
+            limits);
+    scheduleRefresh(maintainer::maintainTables, REFRESH_INTERVAL_NANOS / 5);
   }
 
   private void scheduleRefresh(Runnable refresh, long intervalNanos) {

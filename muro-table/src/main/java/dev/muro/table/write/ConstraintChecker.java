@@ -11,6 +11,7 @@ import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePartition;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -42,7 +43,6 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import dev.muro.catalog.TablePartition;
 
 /** Checks NOT NULL, CHECK and foreign key constraints within a transaction. */
 public final class ConstraintChecker {
@@ -78,7 +78,10 @@ public final class ConstraintChecker {
 
   /** Checks the constraints within {@code loadedColumns}, or all if that is null. */
   private void checkValues(
-      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns, boolean routesRows) {
+      TableDescriptor table,
+      List<@Nullable Object[]> rows,
+      @Nullable BitSet loadedColumns,
+      boolean routesRows) {
     List<CheckConstraint> checks =
         loadedColumns == null
             ? table.checks()
@@ -86,7 +89,8 @@ public final class ConstraintChecker {
                 .filter(check -> check.listColumns().stream().allMatch(loadedColumns::get))
                 .toList();
     boolean checksPartition =
-        routesRows && table.layout().partitioning() != null
+        routesRows
+            && table.layout().partitioning() != null
             && (loadedColumns == null || loadedColumns.get(table.layout().sliceColumn()));
     for (@Nullable Object[] row : rows) {
       if (checksPartition && !table.layout().hasPartitionFor(row)) {

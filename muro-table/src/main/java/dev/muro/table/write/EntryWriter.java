@@ -30,7 +30,8 @@ record EntryWriter(
     boolean hasWrittenParts = false;
     if (table.layout().hasWholeSlices()) {
       SlicedRowWriter rowWriter = new SlicedRowWriter(table, transaction, reader, violations);
-      hasWrittenParts = oldRows.isEmpty() && SlicedRowWriter.canDeferClaims(table, deferredChecks);
+      hasWrittenParts =
+          oldRows.isEmpty() && SlicedRowWriter.canDeferClaims(table, newRows, deferredChecks);
       if (hasWrittenParts) {
         rowWriter.insertRows(newRows);
       } else {

@@ -2,6 +2,7 @@ package dev.muro.table.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.Shadow;
 import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.SliceState;
 import dev.muro.catalog.StorageKeys;
@@ -39,11 +40,28 @@ record SlicedRowWriter(
   private record Placement(@Nullable Object[] row, Bytes suffix, int slice, boolean needsEntry) {}
 
   /** Returns whether {@link #insertRows} can leave the claims to the commit. */
-  static boolean canDeferClaims(TableDescriptor table, DeferredChecks deferredChecks) {
-    // Only a replay can tell a stale directory entry from a duplicate.
-    return !table.isBeingRewritten()
-        && (deferredChecks == DeferredChecks.ALL
-            || (deferredChecks != DeferredChecks.NONE && !table.layout().mayHaveStaleKeys()));
+  static boolean canDeferClaims(
+      TableDescriptor table, List<@Nullable Object[]> rows, DeferredChecks deferredChecks) {
+    // Only a replay can tell a stale directory entry, or a shadow's, from a duplicate.
+    return table.isBeingRewritten()
+        ? deferredChecks == DeferredChecks.ALL && areUnchangedByRewrite(table, rows)
+        : deferredChecks == DeferredChecks.ALL
+            || (deferredChecks != DeferredChecks.NONE && !table.layout().mayHaveStaleKeys());
+  }
+
+  /**
+   * Returns whether the shadow shares all parts of {@code rows}, and so writes none of them. That
+   * holds for today's rows while past slices are closed or cut.
+   */
+  private static boolean areUnchangedByRewrite(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
+    Shadow shadow = requireNonNull(table.shadow());
+    TableDescriptor form = shadow.table();
+    return !shadow.changesPath()
+        && form.layout().hasWholeSlices()
+        && form.columns().equals(table.columns())
+        && form.layout().columnGroups().equals(table.layout().columnGroups())
+        && RowEncoder.listPartKeys(form, rows).equals(RowEncoder.listPartKeys(table, rows));
   }
 
   /** Locks the keys that {@code newRows} have and {@code oldRows} lack, and fails if one exists. */
