@@ -92,8 +92,6 @@ which caused the overload above. A RocksDB instance or column family of their ow
 ## What remains
 
 - Documents of the open month, as above. A load's documents are also written a second time when they are sealed.
-- A load still passes through the memtables and level 0. Building segments from its commits directly would save that.
 - Backups hold rows, not segments, so a restore writes and seals them again. A snapshot remembers its shared files only until the node restarts, and still reads them at the location.
 - A changed row makes a scan read its block of 256 rows as rows until the rewrite. Changes all over a month were not timed.
 - Column blocks that were built before a seal stay until the next scan of their rows, or for a day.
-- A damaged index page keeps the store from opening, as a missing table file does.

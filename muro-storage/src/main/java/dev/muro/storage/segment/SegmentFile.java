@@ -1,5 +1,6 @@
 package dev.muro.storage.segment;
 
+import dev.muro.storage.mvcc.VersionCodec;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -41,7 +42,7 @@ public final class SegmentFile implements AutoCloseable {
     StoreException reportFailure(String message, Exception failure);
   }
 
-  /** Null for an inline segment, like {@link #file}. */
+  /** Null for an inline segment. */
   private final @Nullable Path path;
 
   private final @Nullable PositionalFile file;
@@ -50,12 +51,16 @@ public final class SegmentFile implements AutoCloseable {
   private final long sizeBytes;
   private final SegmentIndex index;
 
+  /** Why the index could not be read, if so. Every read then fails. */
+  private final @Nullable CorruptDataException indexDamage;
+
   /** Opens {@code path} and reads its index. Blocking. */
   public SegmentFile(Path path, FailureTranslator failures) {
     this.path = path;
     this.failures = failures;
     file = new PositionalFile(path);
     inlineContent = null;
+    indexDamage = null;
     try {
       sizeBytes = Files.size(path);
       index = readIndex();
@@ -75,11 +80,47 @@ public final class SegmentFile implements AutoCloseable {
     path = null;
     file = null;
     inlineContent = content;
+    indexDamage = null;
     sizeBytes = content.length;
     try {
       index = readIndex();
     } catch (IOException e) {
       throw reportFailure(e);
+    }
+  }
+
+  private SegmentFile(Path path, FailureTranslator failures, CorruptDataException indexDamage) {
+    this.path = path;
+    this.failures = failures;
+    this.indexDamage = indexDamage;
+    file = null;
+    inlineContent = null;
+    sizeBytes = path.toFile().length();
+    index = SegmentIndex.createPlaceholder(VersionCodec.getNewestRange(Span.ALL));
+  }
+
+  /**
+   * Like the constructor, but if the index of an existing file is damaged, it reports that and
+   * returns a segment whose reads all fail. A store can then still serve its other ranges.
+   */
+  static SegmentFile openDespiteDamage(Path path, FailureTranslator failures) {
+    try {
+      return new SegmentFile(path, failures);
+    } catch (StoreException e) {
+      if (!(e.getCause() instanceof CorruptDataException damage) || !Files.exists(path)) {
+        throw e;
+      }
+      return new SegmentFile(path, failures, damage);
+    }
+  }
+
+  boolean hasDamagedIndex() {
+    return indexDamage != null;
+  }
+
+  private void checkIndex() {
+    if (indexDamage != null) {
+      throw reportFailure(indexDamage);
     }
   }
 
@@ -140,6 +181,7 @@ public final class SegmentFile implements AutoCloseable {
 
   /** Returns the value of {@code key}, or null if it is absent. */
   public @Nullable Bytes get(Bytes key, boolean mayBlock) {
+    checkIndex();
     if (index.getBounds().excludesKey(key) || !passesFilter(key, mayBlock)) {
       return null;
     }
@@ -232,6 +274,7 @@ public final class SegmentFile implements AutoCloseable {
 
   /** Reads the content and the checksum of a page into {@code output}, and verifies them. */
   void readPage(long address, byte[] output, boolean mayBlock) {
+    checkIndex();
     int offset = PageWriter.getOffset(address);
     int contentLength = PageWriter.getContentLength(address);
     int length = contentLength + PageWriter.CHECKSUM_BYTES;

@@ -1,5 +1,6 @@
 package dev.muro.storage.segment;
 
+import dev.muro.common.Span;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -54,6 +55,18 @@ final class SegmentIndex {
       keyOffsets[index] = joinedKeys.writeRaw(reader.readBytes()).size();
     }
     keys = joinedKeys.toBytes().unwrap();
+  }
+
+  /** Returns an index whose only block covers {@code range}, and must not be read. */
+  static SegmentIndex createPlaceholder(Span range) {
+    Builder builder = new Builder();
+    builder.startBlock(range.start());
+    builder.finishBlock(0);
+    return new SegmentIndex(
+        new BytesReader(
+            builder
+                .encodeIndex(range.end(), 1, 0, new FilterPages(1, 1), new KeyBounds())
+                .toBytes()));
   }
 
   int getBlockCount() {

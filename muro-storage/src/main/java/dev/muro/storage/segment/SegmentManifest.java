@@ -96,11 +96,14 @@ public final class SegmentManifest implements AutoCloseable {
             segments.computeIfAbsent(
                 segmentId,
                 id ->
-                    value.hasRemaining()
-                        ? new LiveSegment(
-                            id, new SegmentFile(value.readBytes().unwrap(), failures), null)
-                        : openSegment(id));
-        if (segment.getFile().getIndex().getContentChecksum() != checksum) {
+                    new LiveSegment(
+                        id,
+                        value.hasRemaining()
+                            ? new SegmentFile(value.readBytes().unwrap(), failures)
+                            : SegmentFile.openDespiteDamage(getPath(id), failures),
+                        null));
+        if (!segment.getFile().hasDamagedIndex()
+            && segment.getFile().getIndex().getContentChecksum() != checksum) {
           throw new CorruptDataException(
               segment.getFile().describeSource() + " is not the segment that the store lists");
         }

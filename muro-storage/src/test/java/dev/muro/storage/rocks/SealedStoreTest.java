@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -532,6 +533,42 @@ final class SealedStoreTest {
     }
     Files.delete(path);
     assertThatThrownBy(() -> RocksStore.open(directory)).matches(CorruptDataException::isCauseOf);
+  }
+
+  /** The offsets are those of the trailer and of the index, from the end of the file. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void damagedIndexFailsOnlyTheReadsOfItsSegment(int offsetFromEnd) throws IOException {
+    Span sealedRange = new Span(encodeKey(0), encodeKey(500));
+    try (RocksStore store = RocksStore.open(directory)) {
+      insertRows(store, 1000);
+      var _ =
+          store
+              .createSealer()
+              .trySealPrefix(sealedRange, SegmentLimits.DEFAULT, SegmentSealer.Worker.DIRECT);
+      store.flush();
+    }
+    Path path = listFiles(".segment").getFirst();
+    byte[] content = Files.readAllBytes(path);
+    content[content.length - offsetFromEnd] ^= 1;
+    Files.write(path, content);
+    List<StoreException> reports = new ArrayList<>();
+    try (RocksStore store = RocksStore.open(directory, 8 << 20, 8 << 20, reports::add)) {
+      assertThat(reports).hasSize(1);
+      assertThat(readEntries(store, new Span(encodeKey(500), NEWEST.end()), Direction.FORWARD))
+          .hasSize(500);
+      assertThatThrownBy(() -> store.get(encodeKey(7))).matches(CorruptDataException::isCauseOf);
+      for (Direction direction : Direction.values()) {
+        assertThatThrownBy(() -> readEntries(store, sealedRange, direction))
+            .matches(CorruptDataException::isCauseOf);
+      }
+      try (RangeExport export = store.openExport(List.of(sealedRange))) {
+        assertThatThrownBy(() -> export.readChunk(1024)).matches(CorruptDataException::isCauseOf);
+      }
+      TableFileVerifier verifier = store.createVerifier();
+      assertThat(verifier.listFiles().stream().filter(verifier::isDamaged)).hasSize(1);
+    }
+    assertThat(path).hasBinaryContent(content);
   }
 
   @Test
