@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.storage.mvcc.HistoryLimitingReader;
 import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
@@ -75,7 +76,7 @@ final class SnapshotExecutor {
     boolean isLargeScan = !reads.isEmpty() && isBulkScan(reads.getFirst());
     if (!isLargeScan && reads.size() <= MAX_INLINE_READ_COUNT) {
       VersionReader reader =
-          new VersionReader(store.getMemoryReader(), timestamp, MAX_INLINE_SCAN_BYTES)
+          new VersionReader(new HistoryLimitingReader(store.getMemoryReader()), timestamp, MAX_INLINE_SCAN_BYTES)
               .skipDeletedRuns(store.getDeletedRuns().takeSnapshot());
       List<ReadResult> results = reader.tryReadAll(reads);
       if (results != null) {
