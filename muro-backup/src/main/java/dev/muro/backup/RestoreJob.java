@@ -39,7 +39,6 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +161,8 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
             .createGroups(job, snapshot.groups(), constraints.listKeySpaceConstraints());
       }
       enforceConstraints(job, constraints.listKeySpaceConstraints());
-      List<DataFile> files = repository.listFiles(snapshot);
+      List<DataFile> files =
+          ImportOrder.sortFiles(repository.listFiles(snapshot), snapshot.groups());
       List<Span> omittedSpans = constraints.listUncommittedSpans();
       importFiles(job, repository, request.location(), files, omittedSpans, start);
 
@@ -347,18 +347,16 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   }
 
   /**
-   * Sends each file to the leader of its keys. The order of their digests spreads consecutive files
-   * over the leaders. This node writes the files that overlap {@code omittedSpans}, without those.
+   * Sends each file to the leader of its keys. This node writes the files that overlap {@code
+   * omittedSpans}, without those.
    */
   private void importFiles(
       JobContext job,
       BackupRepository repository,
       BackupLocation location,
-      List<DataFile> unsortedFiles,
+      List<DataFile> files,
       List<Span> omittedSpans,
       Checkpoint start) {
-    List<DataFile> files =
-        unsortedFiles.stream().sorted(Comparator.comparing(DataFile::name)).toList();
     long version = beginStage(job);
     int batchSize = FILES_PER_NODE_AND_CHECKPOINT * node.catalogs().getNodeCount();
     for (int firstIndex = start.fileCount(); firstIndex < files.size(); firstIndex += batchSize) {

@@ -9,7 +9,10 @@ import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.KeyVersion;
+import dev.muro.storage.mvcc.VersionCodec;
 import dev.muro.storage.mvcc.VersionCursor;
+import dev.muro.storage.segment.SealedRange;
+import dev.muro.storage.segment.SegmentFile;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.SnapshotTooOldException;
@@ -24,6 +27,10 @@ final class SpanExporter {
   private static final int MIN_FILE_BYTES = 1 << 20;
   private static final int MEAN_CUT_DISTANCE_BYTES = 3 << 20;
   private static final int MAX_FILE_BYTES = 12 << 20;
+
+  /** A task holds about three copies of a file. A larger segment has a huge value, and is read. */
+  private static final int MAX_SEGMENT_BYTES = 2 * MAX_FILE_BYTES;
+
   private static final int KEYS_PER_CHARGE = 4096;
   private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
@@ -31,24 +38,19 @@ final class SpanExporter {
   private final BackupRepository repository;
   private final BackupTask.Export task;
   private final ChangeTracker tracker;
-  private final SealedExports sealedExports;
   private final long endNanos;
   private final List<DataFile> files = new ArrayList<>();
   private final BytesWriter content = new BytesWriter();
   private Bytes firstKey = Bytes.EMPTY;
   private Bytes lastKey = Bytes.EMPTY;
   private long workStartNanos;
-
-  /** The highest version of the keys that were visited since the last file. */
-  private long newestTimestamp;
+  private long scannedKeyCount;
 
   SpanExporter(
       BackupContext context,
       BackupRepository repository,
       BackupTask.Export task,
-      ChangeTracker nodeTracker,
-      SealedExports sealedExports) {
-    this.sealedExports = sealedExports;
+      ChangeTracker nodeTracker) {
     this.context = context;
     this.repository = repository;
     this.task = task;
@@ -124,37 +126,64 @@ final class SpanExporter {
     workStartNanos = context.getNowNanos();
     Bytes end = span.start();
     do {
-      end = scanKeys(view, new Span(end, span.end()));
-    } while (!end.equals(span.end()) && workStartNanos <= endNanos);
-    if (task.afterTimestamp() == 0 && content.size() > 0) {
+      end = exportFirstKeys(view, new Span(end, span.end()));
+    } while (!end.equals(span.end()) && !mayEndStep());
+    if (task.afterTimestamp() == 0) {
       finishFile();
-      recordFile(view);
     }
     return end;
   }
 
+  /** A snapshot's step ends only between files, so that the next snapshot cuts the same ones. */
+  private boolean mayEndStep() {
+    return workStartNanos > endNanos && (task.afterTimestamp() > 0 || content.size() == 0);
+  }
+
   /**
-   * Returns at the end of the step, or after a file that it has shared. A snapshot's step ends only
-   * between files, so that the next snapshot cuts the same ones.
+   * Exports the keys of {@code span} before its first segment, or else those of that segment, and
+   * returns their end. A snapshot stores an unchanged segment as it is, and a round skips it.
    */
+  private Bytes exportFirstKeys(StoreView view, Span span) {
+    SealedRange sealed = view.findSealedRange(VersionCodec.getNewestRange(span));
+    if (sealed == null) {
+      return scanKeys(view, span);
+    }
+    Bytes start = VersionCodec.decodeNewestKey(sealed.range().start());
+    Bytes end = VersionCodec.decodeNewestKey(sealed.range().end());
+    SegmentFile segment = sealed.file();
+    if (!start.equals(span.start())) {
+      return scanKeys(view, new Span(span.start(), start));
+    }
+    if (task.afterTimestamp() > 0) {
+      return sealed.isExact() && segment.getNewestTimestamp() <= task.afterTimestamp()
+          ? end
+          : scanKeys(view, new Span(start, end));
+    }
+    if (!canCopySegment(sealed, task.timestamp())) {
+      return scanKeys(view, new Span(start, end));
+    }
+    finishFile();
+    files.add(repository.writeSegment(segment));
+    chargeWork();
+    return end;
+  }
+
+  /** Returns whether the file of {@code sealed} has exactly its values at {@code timestamp}. */
+  static boolean canCopySegment(SealedRange sealed, long timestamp) {
+    return sealed.isWholeFile()
+        && sealed.file().getNewestTimestamp() <= timestamp
+        && sealed.file().getSizeBytes() <= MAX_SEGMENT_BYTES;
+  }
+
+  /** Returns the end of {@code span}, or an earlier key at the end of the step. */
   private Bytes scanKeys(StoreView view, Span span) {
     try (VersionCursor cursor = new VersionCursor(view, span, task.timestamp())) {
-      for (int keyCount = 1; cursor.next(); keyCount++) {
-        if (task.afterTimestamp() == 0
-            && content.size() == 0
-            && tryShareFile(view, new Span(cursor.copyKey(), span.end()))) {
-          chargeWork();
-          return files.getLast().span().end();
-        }
+      while (cursor.next()) {
         int fileCount = files.size();
-        newestTimestamp = Math.max(newestTimestamp, cursor.getNewestTimestamp());
         visitKey(view, cursor);
-        if (files.size() > fileCount) {
-          recordFile(view);
-        }
-        if (keyCount % KEYS_PER_CHARGE == 0 || files.size() > fileCount) {
+        if (++scannedKeyCount % KEYS_PER_CHARGE == 0 || files.size() > fileCount) {
           chargeWork();
-          if (workStartNanos > endNanos && (task.afterTimestamp() > 0 || content.size() == 0)) {
+          if (mayEndStep()) {
             return cursor.copyKey().successor();
           }
         }
@@ -166,20 +195,6 @@ final class SpanExporter {
   private void chargeWork() {
     context.chargeWork(context.getNowNanos() - workStartNanos);
     workStartNanos = context.getNowNanos();
-  }
-
-  /** Adds an earlier snapshot's file of the first rows of {@code span}, if they are unchanged. */
-  private boolean tryShareFile(StoreView view, Span span) {
-    DataFile file = sealedExports.findFile(view, span, task.timestamp());
-    return file != null && repository.canShareObject(file.name()) && files.add(file);
-  }
-
-  /** Offers the file that has just been finished to later snapshots. */
-  private void recordFile(StoreView view) {
-    if (task.afterTimestamp() == 0 && newestTimestamp <= task.timestamp()) {
-      sealedExports.recordFile(view, files.getLast(), newestTimestamp);
-    }
-    newestTimestamp = 0;
   }
 
   private void visitKey(StoreView view, VersionCursor cursor) {

@@ -26,7 +26,6 @@ final class TaskService {
 
   private final BackupContext context;
   private final ChangeTracker tracker;
-  private final SealedExports sealedExports = new SealedExports();
   private final Rpc<BackupTask, BackupTask.Result> rpc;
   private final Semaphore trackerPermit = new Semaphore(1);
   private final Semaphore otherPermits = new Semaphore(MAX_UNTRACKED_TASKS);
@@ -71,7 +70,7 @@ final class TaskService {
     try (BackupRepository repository = context.openRepository(task.location())) {
       return switch (task) {
         case BackupTask.Export export ->
-            new SpanExporter(context, repository, export, tracker, sealedExports).exportSpans();
+            new SpanExporter(context, repository, export, tracker).exportSpans();
         case BackupTask.Import(_, DataFile file, long schemaVersion) -> {
           VersionWriter writer = new VersionWriter(context.getClient(), schemaVersion);
           repository.readVersions(file, writer::addVersion);

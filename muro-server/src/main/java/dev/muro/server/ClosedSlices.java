@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -11,7 +12,6 @@ import dev.muro.common.Span;
 import dev.muro.common.resource.BackgroundBudget;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.Layout;
-import dev.muro.schema.store.CatalogCache;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.storage.segment.SealScheduler;
 import dev.muro.storage.segment.SegmentLimits;
@@ -22,6 +22,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Tells a node's store which of its spans belong to slices that are rarely written. Thread-safe.
@@ -29,7 +30,7 @@ import java.util.List;
 record ClosedSlices(
     NodeId self,
     ClusterTopology topology,
-    CatalogCache catalog,
+    Supplier<Catalog> catalog,
     GroupDirectory groups,
     Clock clock) {
   /**
@@ -48,7 +49,7 @@ record ClosedSlices(
       return spans;
     }
     Layout layout = groups.getLayout();
-    for (TableDescriptor table : catalog.getCatalog().tables().values()) {
+    for (TableDescriptor table : catalog.get().tables().values()) {
       for (int keySpaceId : listKeySpaces(table.layout()).reversed()) {
         for (Layout.Segment part : layout.partitionSpan(StorageKeys.createSpan(keySpaceId))) {
           if (part.route().descriptor().voters().contains(self)) {

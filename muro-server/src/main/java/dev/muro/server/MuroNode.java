@@ -371,7 +371,11 @@ public final class MuroNode implements AutoCloseable {
     resources.push(background::shutdownNow);
     register(
         new ClosedSlices(
-                nodeId, topology, catalog, data.replicas().getDirectory(), environment.clock())
+                nodeId,
+                topology,
+                new RestoredCatalog(catalog, data.client()),
+                data.replicas().getDirectory(),
+                environment.clock())
             .startSealing(store, controls.background()));
     admin = data.replicas().getAdmin();
     catalogCache = catalog;

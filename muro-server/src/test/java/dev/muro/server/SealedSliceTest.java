@@ -2,18 +2,25 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.backup.repository.BackupLocation;
+import dev.muro.backup.repository.BackupRepository;
+import dev.muro.backup.repository.DataFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A sealed history answers like a plain table, through changes, a move and the repair of a file.
+ * A sealed history answers like a plain table, through backups, changes, a move and the repair of a
+ * file.
  */
 @Timeout(180)
 class SealedSliceTest extends ClusterTestBase {
@@ -28,7 +35,7 @@ class SealedSliceTest extends ClusterTestBase {
   private final AtomicInteger restartCount = new AtomicInteger();
 
   @Test
-  void answersLikeAPlainTable() throws Exception {
+  void answersLikeAPlainTable(@TempDir Path directory) throws Exception {
     executeSql("CALL muro.pause_allocator()");
     executeOnBoth(
         "CREATE TABLE %s (account int, id bigint, amount numeric(12,2), posted_at timestamptz NOT NULL, memo text, document text, reference text, PRIMARY KEY (account, id))");
@@ -45,11 +52,19 @@ class SealedSliceTest extends ClusterTestBase {
     checkAnswers();
     assertSqlState("23505", "INSERT INTO sealed VALUES (5, 5, 0, '2020-03-05')");
 
+    String backup = "CALL muro.backup('" + directory.resolve("backups") + "')";
+    executeSql(backup);
+    checkRestore(directory, "sealed");
+    assertThat(listBackedUpSegments(directory)).hasSizeGreaterThanOrEqualTo(2);
+
     executeOnBoth("UPDATE %s SET amount = amount + 1 WHERE account = 77");
     executeOnBoth("UPDATE %s SET posted_at = posted_at + interval '31 days' WHERE id = 405");
     executeOnBoth("DELETE FROM %s WHERE account = 5 AND id < 100");
     executeOnBoth("INSERT INTO %s VALUES (5, 6, 1, '2020-01-02')");
     checkAnswers();
+
+    executeSql(backup);
+    checkRestore(directory, "changed");
 
     executeSql("CALL muro.place_rows('sealed', '50', '300', 's3', 's1,s2,s3')");
     assertThat(listSegments(3)).isNotEmpty();
@@ -68,6 +83,31 @@ class SealedSliceTest extends ClusterTestBase {
     cluster.getNode(3).closeAbruptly();
     restartGateway();
     checkAnswers();
+  }
+
+  private static List<DataFile> listBackedUpSegments(Path directory) {
+    try (BackupRepository repository =
+        new BackupRepository(
+            new BackupLocation(directory.resolve("backups").toString(), Map.of()))) {
+      assertThat(repository.verifyFiles()).isPositive();
+      return repository
+          .listFiles(repository.readManifest(repository.listSnapshots().getLast()))
+          .stream()
+          .filter(DataFile::isSegment)
+          .toList();
+    }
+  }
+
+  private void checkRestore(Path directory, String targetName) throws Exception {
+    try (TestCluster target = new TestCluster(directory.resolve(targetName), 1);
+        Connection restored = target.connect(0)) {
+      TestCluster.executeSql(restored, "CALL muro.restore('" + directory.resolve("backups") + "')");
+      for (String query : QUERIES) {
+        assertThat(TestCluster.executeSql(restored, query.formatted("sealed")))
+            .as(query)
+            .isEqualTo(executeSql(query.formatted("plain")));
+      }
+    }
   }
 
   private void restartGateway() throws Exception {

@@ -1,10 +1,12 @@
 package dev.muro.backup.repository;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.BytesReader;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.storage.mvcc.KeyVersion;
+import dev.muro.storage.mvcc.VersionCodec;
+import dev.muro.storage.segment.SegmentFile;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -42,11 +44,7 @@ public final class BackupRepository implements AutoCloseable {
    * must have a lock. {@link BackupExpiry} explains the markers.
    */
   public String writeSharedObject(Bytes content) {
-    String digest = objects.computeDigest(content);
-    for (String marker : BackupExpiry.listMarkers(objects)) {
-      digest = objects.computeDigest(Bytes.ofUtf8(digest + marker));
-    }
-    String name = DATA_DIRECTORY + digest;
+    String name = formatSharedName(content);
     if (!hasIntactObject(name)) {
       objects.writeObject(name, content);
     }
@@ -54,10 +52,29 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   /**
-   * Returns whether a snapshot with a lock may list {@code name}, which an earlier one has stored.
+   * Like {@link #writeSharedObject} for a segment whose entries are all single values. Its identity
+   * names it, so it is read only if the location lacks it.
    */
-  public boolean canShareObject(String name) {
-    return BackupExpiry.listMarkers(objects).isEmpty() && hasIntactObject(name);
+  public DataFile writeSegment(SegmentFile segment) {
+    String name = formatSharedName(Bytes.ofUtf8("segment " + segment.getIdentity()));
+    if (!hasIntactObject(name)) {
+      objects.writeSegment(name, Bytes.wrap(segment.readContent()));
+    }
+    Span range = segment.getKeyRange();
+    return new DataFile(
+        name,
+        new Span(
+            VersionCodec.decodeNewestKey(range.start()), VersionCodec.decodeNewestKey(range.end())),
+        (int) segment.getSizeBytes(),
+        /* isSegment= */ true);
+  }
+
+  private String formatSharedName(Bytes content) {
+    String digest = objects.computeDigest(content);
+    for (String marker : BackupExpiry.listMarkers(objects)) {
+      digest = objects.computeDigest(Bytes.ofUtf8(digest + marker));
+    }
+    return DATA_DIRECTORY + digest;
   }
 
   private boolean hasIntactObject(String name) {
@@ -88,10 +105,7 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   public void readVersions(DataFile file, Consumer<KeyVersion> consumer) {
-    BytesReader reader = new BytesReader(objects.readObject(file.name()));
-    while (reader.hasRemaining()) {
-      consumer.accept(DataFile.readVersion(reader));
-    }
+    file.readVersions(objects.readObject(file.name()), consumer);
   }
 
   /** Fails with XX001 unless this process sees all files of {@code manifest}. */

@@ -56,7 +56,15 @@ final class LocationObjects implements AutoCloseable {
   }
 
   void writeObject(String name, Bytes content) {
-    runChange(() -> store.writeObject(name, envelope.encodeObject(name, content.unwrap())));
+    writeObject(name, content, ObjectEnvelope.FORMAT);
+  }
+
+  void writeSegment(String name, Bytes content) {
+    writeObject(name, content, ObjectEnvelope.SEGMENT_FORMAT);
+  }
+
+  private void writeObject(String name, Bytes content, byte format) {
+    runChange(() -> store.writeObject(name, envelope.encodeObject(name, content.unwrap(), format)));
   }
 
   /** Stores an object without an envelope, which needs no block of a full file system. */

@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class ObjectEnvelope {
-  private static final byte FORMAT = 1;
+  static final byte FORMAT = 1;
+
+  /** The same envelope around a column segment, which a release without segments must refuse. */
+  static final byte SEGMENT_FORMAT = 2;
+
   private static final int NONCE_OFFSET = 2;
   private static final int NONCE_BYTES = 12;
   private static final int HEADER_BYTES = NONCE_OFFSET + NONCE_BYTES;
@@ -45,10 +49,10 @@ final class ObjectEnvelope {
     return HexFormat.of().formatHex(computeMac("name", content));
   }
 
-  byte[] encodeObject(String name, byte[] content) {
+  byte[] encodeObject(String name, byte[] content, byte format) {
     byte[] header = new byte[HEADER_BYTES];
     RANDOM.nextBytes(header);
-    header[0] = FORMAT;
+    header[0] = format;
     header[1] = (byte) (userKey == null ? 0 : 1);
     byte[] body = applyCipher(Cipher.ENCRYPT_MODE, name, header, Zstd.compress(content, 1));
     ByteBuffer encoded =
@@ -64,7 +68,7 @@ final class ObjectEnvelope {
       throw new MuroException(
           SqlState.DATA_CORRUPTED, "backup object " + name + " fails its checksum");
     }
-    if (encoded[0] != FORMAT) {
+    if (encoded[0] != FORMAT && encoded[0] != SEGMENT_FORMAT) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "backup object " + name + " has the unknown format " + encoded[0]);

@@ -134,7 +134,7 @@ final class SstExport implements RangeExport {
     if (sealed == null || !sealed.range().start().equals(range.start())) {
       end =
           writeTableFile(sealed == null ? range : new Span(range.start(), sealed.range().start()));
-    } else if (sealed.isExact() && sealed.range().contains(sealed.file().getKeyRange())) {
+    } else if (sealed.isWholeFile()) {
       // Damage must be reported here, or the receiver would refuse the file again and again.
       sealed.file().verifyPages();
       end = sealed.range().end();

@@ -11,7 +11,11 @@ import dev.muro.common.Span;
  */
 record Extent(Span range, LiveSegment segment, long sizeBytes, boolean coversFile) {
   Extent(Span range, LiveSegment segment) {
-    this(range, segment, segment.getFile().estimateSizeBytes(range), range.contains(segment.getFile().getKeyRange()));
+    this(
+        range,
+        segment,
+        segment.getFile().estimateSizeBytes(range),
+        range.contains(segment.getFile().getKeyRange()));
   }
 
   /** Returns whether the file has exactly the entries of the range. */

@@ -14,6 +14,11 @@ public record SealedRange(Span range, SegmentFile file, boolean isExact) {
   /** A caller asks again after each change, so more of them count as one. */
   private static final int MAX_SEPARATE_CHANGE_COUNT = 32;
 
+  /** Returns whether the view has exactly the entries of the whole file in this range. */
+  public boolean isWholeFile() {
+    return isExact && range.contains(file.getKeyRange());
+  }
+
   /** Returns the first part of this range, given that {@code changes} may differ from the file. */
   public SealedRange excludeChanges(List<Span> changes) {
     List<Span> changed = SpanSets.intersect(List.of(range), changes);

@@ -1,6 +1,5 @@
 package dev.muro.storage.segment;
 
-import dev.muro.storage.mvcc.VersionCodec;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -11,11 +10,13 @@ import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.mvcc.VersionCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +75,10 @@ public final class SegmentFile implements AutoCloseable {
     }
   }
 
-  /** Opens an {@link RunInliner inline segment}, which keeps {@code content}. */
-  SegmentFile(byte[] content, FailureTranslator failures) {
+  /**
+   * Opens a segment in memory, such as an {@link RunInliner inline} one. It keeps {@code content}.
+   */
+  public SegmentFile(byte[] content, FailureTranslator failures) {
     this.failures = failures;
     path = null;
     file = null;
@@ -152,7 +155,7 @@ public final class SegmentFile implements AutoCloseable {
   }
 
   String describeSource() {
-    return path == null ? "an inline segment" : "file " + path;
+    return path == null ? "a segment in memory" : "file " + path;
   }
 
   public long getSizeBytes() {
@@ -166,6 +169,34 @@ public final class SegmentFile implements AutoCloseable {
   /** Returns the smallest range that has all keys. */
   public Span getKeyRange() {
     return new Span(index.getFirstKey(0), index.getFirstKey(index.getBlockCount()));
+  }
+
+  /** Returns a random identifier that only this segment and its copies have. */
+  public UUID getIdentity() {
+    return index.getIdentity();
+  }
+
+  /**
+   * Returns the highest timestamp of the entries if each is a single version with a value, and
+   * otherwise {@link Long#MAX_VALUE}.
+   */
+  public long getNewestTimestamp() {
+    return index.getNewestTimestamp();
+  }
+
+  /** Returns all bytes of the file, after verifying the checksums of that copy. Blocking. */
+  public byte[] readContent() {
+    checkIndex();
+    byte[] content = new byte[(int) sizeBytes];
+    try {
+      var _ = requireNonNull(file).tryRead(0, content, content.length, true);
+    } catch (IOException e) {
+      throw reportFailure(e);
+    }
+    new SegmentFile(
+            content, (message, e) -> failures.reportFailure(message + ", read from " + path, e))
+        .verifyPages();
+    return content;
   }
 
   SegmentIndex getIndex() {

@@ -1,10 +1,11 @@
 package dev.muro.storage.segment;
 
-import dev.muro.common.Span;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** What a segment keeps in memory: the first key and the address of each block. Immutable. */
 final class SegmentIndex {
@@ -17,6 +18,8 @@ final class SegmentIndex {
   private final int contentChecksum;
   private final FilterPages filter;
   private final KeyBounds bounds;
+  private final long newestTimestamp;
+  private final UUID identity;
 
   /** Collects the blocks of a segment in order. Not thread-safe. */
   static final class Builder {
@@ -34,11 +37,23 @@ final class SegmentIndex {
     }
 
     BytesWriter encodeIndex(
-        Bytes endKey, int rowCount, int contentChecksum, FilterPages filter, KeyBounds bounds) {
+        Bytes endKey,
+        int rowCount,
+        int contentChecksum,
+        FilterPages filter,
+        KeyBounds bounds,
+        long newestTimestamp) {
+      UUID identity = UUID.randomUUID();
       BytesWriter output = new BytesWriter().writeVarInt(blockCount).writeVarInt(rowCount);
       output.writeInt(contentChecksum).writeVarInt(filter.offset()).writeVarInt(filter.pageCount());
       bounds.writeTo(output);
-      return output.writeRaw(addresses.toBytes()).writeRaw(keys.toBytes()).writeBytes(endKey);
+      return output
+          .writeRaw(addresses.toBytes())
+          .writeRaw(keys.toBytes())
+          .writeBytes(endKey)
+          .writeLong(newestTimestamp)
+          .writeLong(identity.getMostSignificantBits())
+          .writeLong(identity.getLeastSignificantBits());
     }
   }
 
@@ -55,6 +70,9 @@ final class SegmentIndex {
       keyOffsets[index] = joinedKeys.writeRaw(reader.readBytes()).size();
     }
     keys = joinedKeys.toBytes().unwrap();
+    newestTimestamp = reader.hasRemaining() ? reader.readLong() : Long.MAX_VALUE;
+    identity =
+        reader.hasRemaining() ? new UUID(reader.readLong(), reader.readLong()) : UUID.randomUUID();
   }
 
   /** Returns an index whose only block covers {@code range}, and must not be read. */
@@ -65,7 +83,8 @@ final class SegmentIndex {
     return new SegmentIndex(
         new BytesReader(
             builder
-                .encodeIndex(range.end(), 1, 0, new FilterPages(1, 1), new KeyBounds())
+                .encodeIndex(
+                    range.end(), 1, 0, new FilterPages(1, 1), new KeyBounds(), Long.MAX_VALUE)
                 .toBytes()));
   }
 
@@ -80,6 +99,14 @@ final class SegmentIndex {
   /** Returns the sum of the entries' checksums, which tells one segment from another. */
   int getContentChecksum() {
     return contentChecksum;
+  }
+
+  long getNewestTimestamp() {
+    return newestTimestamp;
+  }
+
+  UUID getIdentity() {
+    return identity;
   }
 
   FilterPages getFilter() {

@@ -7,6 +7,7 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Invariants;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.mvcc.VersionCodec;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -37,6 +38,7 @@ public final class SegmentWriter implements AutoCloseable {
   private SegmentIndex.Builder index = new SegmentIndex.Builder();
   private KeyBounds bounds = new KeyBounds();
   private int contentChecksum;
+  private long newestTimestamp;
   private @Nullable Bytes lastKey;
   private long entryBytes;
 
@@ -67,6 +69,7 @@ public final class SegmentWriter implements AutoCloseable {
     index = new SegmentIndex.Builder();
     bounds = new KeyBounds();
     contentChecksum = 0;
+    newestTimestamp = 0;
     lastKey = null;
     // Equal blocks, since a short last one would stay short in the file.
     int blockRowCount =
@@ -142,6 +145,12 @@ public final class SegmentWriter implements AutoCloseable {
     int keyHash = FilterPages.computeHash(key);
     keyHashes.add(keyHash);
     contentChecksum += computeEntryChecksum(keyHash, value);
+    boolean isSingleValue =
+        value.length() >= VersionCodec.HEADER_LENGTH && value.get(0) == VersionCodec.VALUE_KIND;
+    newestTimestamp =
+        isSingleValue
+            ? Math.max(newestTimestamp, VersionCodec.decodeTimestamp(value))
+            : Long.MAX_VALUE;
     if (block.isFull()) {
       writeBlock();
     }
@@ -171,6 +180,7 @@ public final class SegmentWriter implements AutoCloseable {
     bounds.addBounds(source.getBounds());
     keyHashes.addElements(keyHashes.size(), requireNonNull(segment.getKeyHashes()));
     contentChecksum += source.getContentChecksum();
+    newestTimestamp = Math.max(newestTimestamp, source.getNewestTimestamp());
   }
 
   public int getRowCount() {
@@ -200,7 +210,8 @@ public final class SegmentWriter implements AutoCloseable {
                 getRowCount(),
                 contentChecksum,
                 filter,
-                bounds));
+                bounds,
+                newestTimestamp));
     pages.writePage(new BytesWriter().writeLong(indexAddress).writeLong(SegmentFile.MAGIC_NUMBER));
     pages.syncFile();
   }

@@ -1,6 +1,5 @@
 package dev.muro.storage.rocks;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares a store that seals random ranges with a plain map, also after crashes. */
 final class SealedStoreTest {
@@ -484,7 +484,7 @@ final class SealedStoreTest {
         SealScheduler scheduler =
             new SealScheduler(
                 store.createSealer(),
-                SegmentLimits.DEFAULT,
+                new SegmentLimits(1 << 18, 32 << 20),
                 () -> List.of(span),
                 new BackgroundBudget(clock::get),
                 clock::get)) {

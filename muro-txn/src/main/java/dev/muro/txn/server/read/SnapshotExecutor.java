@@ -1,10 +1,10 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.storage.mvcc.HistoryLimitingReader;
 import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.DeletedRuns;
+import dev.muro.storage.mvcc.HistoryLimitingReader;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.Request;
@@ -76,7 +76,10 @@ final class SnapshotExecutor {
     boolean isLargeScan = !reads.isEmpty() && isBulkScan(reads.getFirst());
     if (!isLargeScan && reads.size() <= MAX_INLINE_READ_COUNT) {
       VersionReader reader =
-          new VersionReader(new HistoryLimitingReader(store.getMemoryReader()), timestamp, MAX_INLINE_SCAN_BYTES)
+          new VersionReader(
+                  new HistoryLimitingReader(store.getMemoryReader()),
+                  timestamp,
+                  MAX_INLINE_SCAN_BYTES)
               .skipDeletedRuns(store.getDeletedRuns().takeSnapshot());
       List<ReadResult> results = reader.tryReadAll(reads);
       if (results != null) {
