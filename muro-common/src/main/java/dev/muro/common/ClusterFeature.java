@@ -19,7 +19,8 @@ public enum ClusterFeature {
   COMMAND_BATCHES(10, "log entries with several commands"),
   STANDBY_MIRRORS(10, "mirrors of a follower"),
   WARM_UP_STATUS(10, "the warm-up in a node's status"),
-  READ_GUARDS(10, "guards for the reads of transaction blocks");
+  READ_GUARDS(10, "guards for the reads of transaction blocks"),
+  SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders");
 
   private final int protocolVersion;
   private final String description;

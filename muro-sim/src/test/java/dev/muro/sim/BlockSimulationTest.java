@@ -2,6 +2,7 @@ package dev.muro.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.resource.Event;
 import dev.muro.sim.FaultInjector.Fault;
 import dev.muro.sim.bank.BlockWorkload;
 import dev.muro.txn.api.StagingLimits;
@@ -31,11 +32,15 @@ class BlockSimulationTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void layoutChangesFailNoBlock(long seed) {
+  void layoutChangesLoseNoGuard(long seed) {
     BlockWorkload blocks = runBlocks(seed, List.of());
 
-    assertThat(blocks.getRefusedCount()).isZero();
-    assertThat(blocks.getCompletedCount()).isEqualTo(BLOCK_COUNT);
+    assertThat(blocks.countEvents(Event.LOST_GUARDS)).isZero();
+    assertThat(blocks.countEvents(Event.GUARD_WAITS)).isPositive();
+    // Any block can fail if its round ends without a group that then merges.
+    assertThat(blocks.getRefusedCount())
+        .isLessThanOrEqualTo((int) blocks.countEvents(Event.INCOMPLETE_ROUNDS));
+    assertThat(blocks.getCompletedCount()).isGreaterThan(BLOCK_COUNT * 99 / 100);
   }
 
   @ParameterizedTest

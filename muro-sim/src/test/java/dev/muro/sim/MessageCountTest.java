@@ -4,6 +4,8 @@ import static dev.muro.sim.KvCluster.getNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.Service;
@@ -14,6 +16,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.WorkloadObserver;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,65 @@ class MessageCountTest {
 
     assertThat(messageCount).isPositive();
     assertThat(countInsertMessages(41)).isEqualTo(messageCount);
+  }
+
+  @Test
+  void blocksOfASiteShareARoundWhoseBytesDoNotGrowWithTheGroups() {
+    long byteCount = countRoundBytes(6);
+
+    assertThat(byteCount).isPositive();
+    assertThat(countRoundBytes(24)).isLessThan(byteCount + byteCount / 10);
+  }
+
+  /**
+   * Counts the wide-area bytes of the round for snapshots that three nodes of a site open at once.
+   */
+  private static long countRoundBytes(int groupCount) {
+    KvCluster cluster = KvCluster.createWithMirrors(1, 4);
+    ClusterTopology topology = cluster.getSimulation().getTopology();
+    List<List<NodeId>> sites = topology.getSites().stream().map(topology::getNodesOf).toList();
+    for (int account = 0; account < groupCount; account++) {
+
+      List<NodeId> leaderSite = sites.get(1 + account % 2);
+      int index = account / 2 % 4;
+      cluster.placeSpan(
+          BankKeys.getAccountSpan(account, account + 1),
+          List.of(
+              leaderSite.get(index),
+              sites.getFirst().get(index),
+              sites.get(2 - account % 2).get(index)));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    Bytes key = BankKeys.encodeAccountKey(groupCount - 1);
+    cluster.commitValue(sites.get(2).getFirst(), key, 7);
+    List<NodeId> home = sites.getFirst();
+    long[] roundBytes = new long[9];
+    for (int round = 0; round < roundBytes.length; round++) {
+      AtomicLong byteCount = new AtomicLong();
+      cluster
+          .getNetwork()
+          .setMessageFilter(
+              (source, destination, service, message) -> {
+                boolean isWideArea = home.contains(source) != home.contains(destination);
+                byteCount.addAndGet(service == Service.TXN && isWideArea ? message.length() : 0);
+                return false;
+              });
+      List<KvSnapshot> snapshots =
+          cluster.await(
+              Futures.collectAll(
+                  home.subList(1, 4).stream()
+                      .map(node -> cluster.getClient(node).beginFixedSnapshot(1, List.of(Span.ALL)))
+                      .toList()));
+      roundBytes[round] = byteCount.get();
+      for (KvSnapshot snapshot : snapshots) {
+        assertThat(
+                cluster.await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().rows())
+            .hasSize(1);
+      }
+      cluster.runFor(Duration.ofMillis(50));
+    }
+    // The other rounds overlap the nodes' periodic messages.
+    return Arrays.stream(roundBytes).min().orElseThrow();
   }
 
   @Test

@@ -3,13 +3,16 @@ package dev.muro.simenv;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.Event;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.common.resource.Timing;
 import dev.muro.net.Transport;
 import java.time.Duration;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -25,6 +28,17 @@ public final class SimulatedNode {
   private final SimulatedClock clock;
   private @Nullable SimulatedLoop loop;
   private ResourceControls controls = ResourceControls.createUnlimited();
+  private final Map<Event, Long> eventCounts = new ConcurrentHashMap<>();
+  private final Metrics eventCounter =
+      new Metrics() {
+        @Override
+        public void recordDuration(Timing timing, long nanos) {}
+
+        @Override
+        public void countEvent(Event event) {
+          eventCounts.merge(event, 1L, Long::sum);
+        }
+      };
   private long memoryLimitBytes;
   private boolean rebooted = true;
   private LongSupplier preemptionNanos = () -> 0;
@@ -62,6 +76,11 @@ public final class SimulatedNode {
     return controls;
   }
 
+  /** Returns how often all processes of this node have counted {@code event}. */
+  public long getEventCount(Event event) {
+    return eventCounts.getOrDefault(event, 0L);
+  }
+
   public boolean isRunning() {
     return loop != null;
   }
@@ -87,10 +106,10 @@ public final class SimulatedNode {
                     Math.max(minOffloadNanos, maxOffloadNanos / 20), maxOffloadNanos + 1));
     loop.setPreemption(() -> preemptionNanos.getAsLong());
     controls =
-        memoryLimitBytes == 0
-            ? ResourceControls.createUnlimited(clock::getMonotonicNanos)
-            : ResourceControls.create(
-                Metrics.NONE, new MemoryLedger(memoryLimitBytes), clock::getMonotonicNanos);
+        ResourceControls.create(
+            eventCounter,
+            new MemoryLedger(memoryLimitBytes == 0 ? Long.MAX_VALUE / 4 : memoryLimitBytes),
+            clock::getMonotonicNanos);
     return boot.apply(
         new Environment(id, clock, loop, disk, random.split(), controls),
         network.attachNode(id, loop));

@@ -32,6 +32,9 @@ public enum Event {
   /** Such a block could not move to the round's timestamp, so its later reads may get 57P03. */
   LOST_GUARDS,
 
+  /** A round to all leaders ended without some of them. */
+  INCOMPLETE_ROUNDS,
+
   /** A transaction was refused because this node is overloaded. */
   OVERLOAD_REFUSALS
 }

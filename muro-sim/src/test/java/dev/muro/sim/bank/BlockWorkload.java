@@ -6,6 +6,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.Event;
 import dev.muro.sim.KvCluster;
 import dev.muro.sim.bank.BankKeys.Account;
 import dev.muro.txn.api.BlockSnapshot;
@@ -65,6 +66,12 @@ public final class BlockWorkload {
   /** Returns how many blocks failed with 57P03. */
   public int getRefusedCount() {
     return refusedCount;
+  }
+
+  public long countEvents(Event event) {
+    return cluster.getNodeIds().stream()
+        .mapToLong(node -> cluster.getSimulation().getNode(node).getEventCount(event))
+        .sum();
   }
 
   /** Counts the unfinished blocks, except those whose gateway has crashed. */

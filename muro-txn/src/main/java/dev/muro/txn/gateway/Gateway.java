@@ -101,6 +101,16 @@ public final class Gateway implements KvClient {
     return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans());
   }
 
+  /** Serves {@code request} for another site. Confined to the node loop. */
+  public CompletableFuture<Response> collectSiteVoteBound(Request.GetSiteVoteBound request) {
+    return context.clusterSnapshots().collectSiteBound(request);
+  }
+
+  /** Serves {@link Request.JoinRound}. Confined to the node loop. */
+  public CompletableFuture<Response> joinRound() {
+    return context.clusterSnapshots().joinRound();
+  }
+
   /** See {@link dev.muro.txn.LockInspector#visitTransactions}. */
   public void visitTransactions(BiConsumer<TransactionId, BooleanSupplier> visitor) {
     context.registry().visitTransactions(visitor);

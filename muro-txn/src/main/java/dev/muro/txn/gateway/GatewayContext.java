@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -52,17 +55,20 @@ record GatewayContext(
       WorkloadObserver observer,
       SpillArea spillArea) {
     ActivityRegistry registry = new ActivityRegistry(node);
-    return new GatewayContext(
-        node,
-        caller,
-        resolver,
-        registry,
-        new DirectCommits(node, caller, registry),
-        new ClusterSnapshots(),
-        new GuardClient(node),
-        observer,
-        spillArea,
-        new StatementDeadline());
+    AtomicReference<GatewayContext> created = new AtomicReference<>();
+    created.set(
+        new GatewayContext(
+            node,
+            caller,
+            resolver,
+            registry,
+            new DirectCommits(node, caller, registry),
+            new ClusterSnapshots(node, () -> requireNonNull(created.get())),
+            new GuardClient(node),
+            observer,
+            spillArea,
+            new StatementDeadline()));
+    return requireNonNull(created.get());
   }
 
   /** Returns this context for one transaction or snapshot, which has a deadline of its own. */

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 /** Lets one node of each site that leads many groups collect their fresh timestamps. */
 final class SiteTimestamps {
   /** For fewer groups, the extra hop saves the gateway's loop less than half a millisecond. */
-  static final int MIN_DELEGATED_GROUP_COUNT = 12;
+  private static final int MIN_DELEGATED_GROUP_COUNT = 12;
 
   /** Leaves the gateway's own calls time to fail within the promised 5 s. */
   private static final long TIMEOUT_NANOS = 300 * Timeouts.MILLISECOND;
@@ -47,7 +47,8 @@ final class SiteTimestamps {
   }
 
   /** Returns each group's part of {@code spans}, by the site of its leader. */
-  static Map<SiteId, List<List<Span>>> partitionByLeaderSite(NodeServices node, List<Span> spans) {
+  private static Map<SiteId, List<List<Span>>> partitionByLeaderSite(
+      NodeServices node, List<Span> spans) {
     Layout layout = node.getLayout();
     Map<SiteId, List<List<Span>>> groupSpansBySite = new TreeMap<>();
     KeyOwnership.partitionSpans(layout, spans)
@@ -85,7 +86,7 @@ final class SiteTimestamps {
     return unconfirmedSpans;
   }
 
-  static List<Span> flattenSpans(List<List<Span>> spanLists) {
+  private static List<Span> flattenSpans(List<List<Span>> spanLists) {
     return spanLists.stream().flatMap(List::stream).toList();
   }
 }

@@ -1,11 +1,12 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.NodeId;
-import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.net.TrafficClass;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.protocol.GroupGeneration;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
@@ -14,12 +15,18 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One round of requests for the vote bounds of some keys. Confined to the node loop. */
 final class VoteBoundCollector {
   /** How long a node waits for the leaders in its own site on behalf of another gateway. */
-  private static final long DELEGATE_WAIT_NANOS = 40 * Timeouts.MILLISECOND;
+  static final long DELEGATE_WAIT_NANOS = 40 * Timeouts.MILLISECOND;
+
+  /** Fewer groups take no more messages if they are asked directly. */
+  private static final int MIN_DELEGATED_GROUP_COUNT = 3;
 
   /**
    * A round waits this long for a group without a leader, and at least this long for a silent
@@ -35,6 +42,11 @@ final class VoteBoundCollector {
   private final CompletableFuture<Response.VoteBound> result = new CompletableFuture<>();
   private final List<Response.VoteBound> answers = new ArrayList<>();
 
+  /** The keys whose leaders were asked directly. The sites answer for all others. */
+  private final List<Span> askedSpans = new ArrayList<>();
+
+  private int pendingSiteCount;
+
   /** See {@link Request.GetVoteBound} for {@code lateSpans}. */
   VoteBoundCollector(GatewayContext gateway, List<Span> lateSpans) {
     this.gateway = gateway.withDeadline(new StatementDeadline());
@@ -44,50 +56,73 @@ final class VoteBoundCollector {
 
   /** Asks each leader of {@code spans}, and combines the prompt answers. */
   CompletableFuture<Response.VoteBound> collectFromLeaders(List<Span> spans) {
-    node.schedule(DELEGATE_WAIT_NANOS, this::completeRound);
-    return awaitAnswers(askLeaders(spans));
+    node.schedule(DELEGATE_WAIT_NANOS, () -> completeRound(spans));
+    return awaitAnswers(spans, askLeaders(spans));
   }
 
   /**
-   * Combines the answers of all responsive leaders of {@code spans}. One node asks those of its
-   * site, if it leads many groups.
+   * Combines the answers of all responsive leaders of {@code spans}. One node answers for its site,
+   * and only the groups that it omits are asked separately.
    */
-  CompletableFuture<Response.VoteBound> collectFromSites(List<Span> spans) {
+  CompletableFuture<Response.VoteBound> collectFromSites(LeaderSites leaders, List<Span> spans) {
     schedulePoll(spans, 0, false);
     return awaitAnswers(
+        spans,
         CompletableFuture.allOf(
-            SiteTimestamps.partitionByLeaderSite(node, spans).entrySet().stream()
-                .map(entry -> askSite(entry.getKey(), entry.getValue()))
+            leaders.sites().stream()
+                .map(site -> askSite(site, spans))
                 .toArray(CompletableFuture<?>[]::new)));
   }
 
-  private CompletableFuture<Void> askSite(SiteId site, List<List<Span>> groupSpans) {
-    List<Span> spans = SpanSets.normalize(SiteTimestamps.flattenSpans(groupSpans));
-    NodeId delegate =
-        groupSpans.size() < SiteTimestamps.MIN_DELEGATED_GROUP_COUNT
-            ? null
-            : node.findReachableNeighbor(site);
+  private CompletableFuture<Void> askSite(LeaderSites.Site site, List<Span> spans) {
+    NodeId delegate = chooseDelegate(site);
     if (delegate == null) {
-      return askLeaders(spans);
+      return askGroups(site.routes().stream(), spans);
     }
-    CompletableFuture<List<Span>> remainingSpans = new CompletableFuture<>();
+    CompletableFuture<@Nullable Response> answer = new CompletableFuture<>();
+    pendingSiteCount++;
     node.sendRequest(
         delegate,
-        new Request.CollectVoteBounds(spans, lateSpans),
+        new Request.GetSiteVoteBound(lateSpans, site.digest()),
         TrafficClass.FOREGROUND,
         node.getRoundTripNanos(delegate) + 2 * DELEGATE_WAIT_NANOS,
+        answer::complete);
+    return answer.thenCompose(
         response -> {
-          if (response instanceof Response.VoteBound bound) {
-            answers.add(bound);
-            remainingSpans.complete(SpanSets.subtract(spans, bound.spans()));
-          } else {
-            remainingSpans.complete(spans);
+          pendingSiteCount--;
+          if (!(response instanceof Response.GroupsVoteBound(var bound, var groups))) {
+            return askGroups(site.routes().stream(), spans);
           }
+          answers.add(bound);
+          if (groups == null) {
+            return CompletableFuture.completedFuture(null);
+          }
+          Set<GroupGeneration> answered = Set.copyOf(groups);
+          return askGroups(
+              site.routes().stream()
+                  .filter(route -> !answered.contains(GroupGeneration.of(route.descriptor()))),
+              spans);
         });
-    return remainingSpans.thenCompose(this::askLeaders);
+  }
+
+  private @Nullable NodeId chooseDelegate(LeaderSites.Site site) {
+    if (site.routes().size() < MIN_DELEGATED_GROUP_COUNT
+        || !node.isActive(ClusterFeature.SITE_ROUNDS)) {
+      return null;
+    }
+    return site.id().equals(node.getSiteOf(node.getSelf()))
+        ? node.getSelf()
+        : node.findReachableNeighbor(site.id());
+  }
+
+  /** Asks the present owners of those keys of {@code routes} that lie in {@code spans}. */
+  private CompletableFuture<Void> askGroups(Stream<GroupRoute> routes, List<Span> spans) {
+    List<Span> owned = routes.flatMap(route -> route.descriptor().spans().stream()).toList();
+    return askLeaders(SpanSets.intersect(SpanSets.normalize(owned), spans));
   }
 
   private CompletableFuture<Void> askLeaders(List<Span> spans) {
+    askedSpans.addAll(spans);
     return gateway.callSpans(
         spans,
         (group, owned) -> new Request.GetVoteBound(group, owned, lateSpans, 0),
@@ -108,11 +143,12 @@ final class VoteBoundCollector {
             return;
           }
           boolean isOverdue =
-              SpanSets.subtract(spans, listAnsweredSpans()).stream()
-                  .flatMap(span -> node.getLayout().partitionSpan(span).stream())
-                  .allMatch(segment -> isOverdue(segment.route(), pollCount));
+              pendingSiteCount == 0
+                  && listUnansweredSpans().stream()
+                      .flatMap(span -> node.getLayout().partitionSpan(span).stream())
+                      .allMatch(segment -> isOverdue(segment.route(), pollCount));
           if (isOverdue && wasOverdue) {
-            completeRound();
+            completeRound(spans);
           } else {
             schedulePoll(spans, pollCount + 1, isOverdue);
           }
@@ -133,21 +169,20 @@ final class VoteBoundCollector {
         || (delayNanos >= 0 && gateway.caller().isInOutage(route, MARGIN_NANOS));
   }
 
-  private List<Span> listAnsweredSpans() {
-    return SpanSets.normalize(answers.stream().flatMap(each -> each.spans().stream()).toList());
+  private List<Span> listUnansweredSpans() {
+    return SpanSets.subtract(
+        SpanSets.normalize(askedSpans),
+        SpanSets.normalize(answers.stream().flatMap(each -> each.spans().stream()).toList()));
   }
 
-  private CompletableFuture<Response.VoteBound> awaitAnswers(CompletableFuture<Void> calls) {
-    node.getLoop().detach(calls.thenRun(this::completeRound));
+  private CompletableFuture<Response.VoteBound> awaitAnswers(
+      List<Span> spans, CompletableFuture<Void> calls) {
+    node.getLoop().detach(calls.thenRun(() -> completeRound(spans)));
     return result;
   }
 
-  private void completeRound() {
+  private void completeRound(List<Span> spans) {
     result.complete(
-        new Response.VoteBound(
-            listAnsweredSpans(),
-            answers.stream().mapToLong(Response.VoteBound::timestamp).max().orElse(0),
-            answers.stream().flatMap(answer -> answer.undecidedRanges().stream()).toList(),
-            answers.stream().mapToLong(Response.VoteBound::fencedVersion).max().orElse(0)));
+        Response.VoteBound.combineBounds(SpanSets.subtract(spans, listUnansweredSpans()), answers));
   }
 }

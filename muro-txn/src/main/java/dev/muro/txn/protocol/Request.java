@@ -446,4 +446,21 @@ public sealed interface Request {
    * guards may end, or {@code Waiting} if the request must be sent again.
    */
   record AwaitGuardRelease(TransactionId block) implements Request {}
+
+  /** Like {@link GetVoteBound}, for all groups that the node leads and that can answer at once. */
+  record GetNodeVoteBound(List<Span> lateSpans) implements Request {}
+
+  /**
+   * Asks any node for the combined answers to {@link GetNodeVoteBound} of its site.
+   *
+   * @param expectedDigest that of the {@link GroupGeneration}s whose leader the sender locates
+   *     there
+   */
+  record GetSiteVoteBound(List<Span> lateSpans, long expectedDigest) implements Request {}
+
+  /**
+   * Asks a node of the sender's site for the {@link Response.VoteBound} of its next round to all
+   * leaders.
+   */
+  record JoinRound() implements Request {}
 }

@@ -63,7 +63,16 @@ public sealed interface Response {
    */
   record VoteBound(
       List<Span> spans, long timestamp, List<KeyRange> undecidedRanges, long fencedVersion)
-      implements Response {}
+      implements Response {
+    /** Returns the bound of all {@code bounds}, whose groups own {@code spans}. */
+    public static VoteBound combineBounds(List<Span> spans, List<VoteBound> bounds) {
+      return new VoteBound(
+          spans,
+          bounds.stream().mapToLong(VoteBound::timestamp).max().orElse(0),
+          bounds.stream().flatMap(bound -> bound.undecidedRanges().stream()).toList(),
+          bounds.stream().mapToLong(VoteBound::fencedVersion).max().orElse(0));
+    }
+  }
 
   /**
    * A copy can serve timestamps from {@code lowest} to {@code closed}.
@@ -248,4 +257,13 @@ public sealed interface Response {
 
   /** Answers {@code CheckLocks}, with the values that {@link LockedRows} would have now. */
   record LocksHeld(long term, long grantId, long generation) implements Response {}
+
+  /**
+   * The combined vote bounds of the groups that a node or a site leads.
+   *
+   * @param bound has no spans
+   * @param groups those that have answered, or null if their digest is the expected one
+   */
+  record GroupsVoteBound(VoteBound bound, @Nullable List<GroupGeneration> groups)
+      implements Response {}
 }

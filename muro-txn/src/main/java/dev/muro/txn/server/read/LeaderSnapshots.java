@@ -170,10 +170,13 @@ public final class LeaderSnapshots {
 
   /** Answers {@code request} without waiting for any prepare. */
   public void replyVoteBound(Request.GetVoteBound request, Call call) {
-    List<KeyRange> ranges = request.listRanges();
-    if (!admitVoteQuery(ranges, call, () -> replyVoteBound(request, call))) {
-      return;
+    if (admitVoteQuery(request.listRanges(), call, () -> replyVoteBound(request, call))) {
+      call.sendReply(computeVoteBound(request));
     }
+  }
+
+  /** Returns the answer to {@code request}, which must be admitted. */
+  public Response.VoteBound computeVoteBound(Request.GetVoteBound request) {
     long timestamp = tracker.getChains().getHighestVoteTimestamp();
     if (request.ageNanos() == 0 || tracker.getChains().hasInheritedChains()) {
       timestamp =
@@ -193,7 +196,7 @@ public final class LeaderSnapshots {
     }
     List<KeyRange> undecidedRanges = new ArrayList<>(0);
     if (!request.lateSpans().isEmpty()) {
-      for (UnresolvedPrepare prepare : log.findPrepares(ranges, Long.MAX_VALUE)) {
+      for (UnresolvedPrepare prepare : log.findPrepares(request.listRanges(), Long.MAX_VALUE)) {
         // A prepare above the bound had no vote at the covered time, so it was not acknowledged.
         if (!hasOutcome(prepare)
             && prepare.getCommand().timestamp() <= timestamp
@@ -202,12 +205,8 @@ public final class LeaderSnapshots {
         }
       }
     }
-    call.sendReply(
-        new Response.VoteBound(
-            request.spans(),
-            timestamp,
-            undecidedRanges,
-            group.state().getFences().getHighestVersion()));
+    return new Response.VoteBound(
+        request.spans(), timestamp, undecidedRanges, group.state().getFences().getHighestVersion());
   }
 
   private boolean hasOtherParticipantIn(Command.Prepare prepare, List<Span> spans) {
@@ -221,12 +220,17 @@ public final class LeaderSnapshots {
     return false;
   }
 
-  /** Like {@link LeaderGate#admitRead}. An earlier leader may have raised the votes of a chain. */
+  /** Returns whether an earlier leader may have raised the votes of a chain above the clock. */
+  public boolean lacksEarlierVotes() {
+    return tracker.getChains().hasInheritedChains() && !gate.coversEarlierReads();
+  }
+
+  /** Like {@link LeaderGate#admitRead}, and waits while {@link #lacksEarlierVotes}. */
   private boolean admitVoteQuery(List<KeyRange> ranges, Call call, Runnable retry) {
     if (!gate.admitRead(ranges, KvClient.ANY_SCHEMA_VERSION, call, retry)) {
       return false;
     }
-    if (tracker.getChains().hasInheritedChains() && !gate.coversEarlierReads()) {
+    if (lacksEarlierVotes()) {
       group.waitList().waitUntil(call, gate::coversEarlierReads, retry);
       return false;
     }
