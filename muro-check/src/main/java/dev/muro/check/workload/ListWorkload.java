@@ -7,13 +7,16 @@ import dev.muro.check.history.Operation.ListTransaction;
 import dev.muro.check.workload.Session.Request;
 import dev.muro.check.workload.Session.Result;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Transactions that read lists and append to them. Thread-safe. */
 final class ListWorkload {
@@ -25,6 +28,7 @@ final class ListWorkload {
   private static final int APPENDS_PER_WINDOW_STEP = 24;
   private static final int MAX_STATEMENTS = 4;
   private static final int RANGE_SIZE = 4;
+  private static final Duration MAX_BLOCK_PAUSE = Duration.ofMillis(200);
 
   /** A statement that performs its one append, or else reads the sorted {@code readKeys}. */
   private record Statement(Request request, List<Append> appends, List<Long> readKeys) {}
@@ -67,6 +71,23 @@ final class ListWorkload {
         : run(session, callId, 0, List.of(shared, planPointRead(chooseKey(region, random))), true);
   }
 
+  /**
+   * Runs a block as a driver without autocommit does: a plain BEGIN, reads in {@code homeRegion},
+   * and often then reads in any of {@code regions}. Half of its pauses outlast the block's guards.
+   */
+  ListTransaction runReadBlock(
+      Session session, long callId, int homeRegion, IntSupplier regions, RandomGenerator random) {
+    List<Statement> statements = new ArrayList<>();
+    for (int count = 1 + random.nextInt(2); count > 0; count--) {
+      statements.add(planRead(() -> homeRegion, random));
+    }
+    for (int count = random.nextInt(3); count > 0; count--) {
+      statements.add(planRead(regions, random));
+    }
+    long pauseNanos = random.nextInt(3) == 0 ? random.nextLong(MAX_BLOCK_PAUSE.toNanos()) : 0;
+    return run(session, callId, 0, statements, "BEGIN", pauseNanos);
+  }
+
   /** Runs up to four statements, either in one round trip or in one each. */
   ListTransaction runTransaction(
       Session session,
@@ -95,7 +116,23 @@ final class ListWorkload {
       long maxStalenessMicros,
       List<Statement> statements,
       boolean isInteractive) {
-    boolean hasWrites = statements.stream().anyMatch(statement -> !statement.appends().isEmpty());
+    String begin = hasAppends(statements) ? "BEGIN" : "BEGIN READ ONLY";
+    return run(session, callId, maxStalenessMicros, statements, isInteractive ? begin : null, 0);
+  }
+
+  private static boolean hasAppends(List<Statement> statements) {
+    return statements.stream().anyMatch(statement -> !statement.appends().isEmpty());
+  }
+
+  /** Runs a block with {@code pauseNanos} after each statement, unless {@code begin} is null. */
+  private static ListTransaction run(
+      Session session,
+      long callId,
+      long maxStalenessMicros,
+      List<Statement> statements,
+      @Nullable String begin,
+      long pauseNanos) {
+    boolean hasWrites = hasAppends(statements);
     List<Result> results = new ArrayList<>();
     List<ListStep> steps = new ArrayList<>();
     Call call =
@@ -103,7 +140,7 @@ final class ListWorkload {
             callId,
             maxStalenessMicros,
             () -> {
-              if (!isInteractive && hasWrites) {
+              if (begin == null && hasWrites) {
                 List<Request> requests = statements.stream().map(Statement::request).toList();
                 for (Result result : session.commitBatch(requests)) {
                   addSteps(statements.get(results.size()), result, steps);
@@ -111,17 +148,18 @@ final class ListWorkload {
                 }
                 return;
               }
-              if (isInteractive) {
-                session.execute(Request.of(hasWrites ? "BEGIN" : "BEGIN READ ONLY"));
+              if (begin != null) {
+                session.execute(Request.of(begin));
               }
               for (Statement statement : statements) {
                 Result result = session.execute(statement.request());
                 addSteps(statement, result, steps);
                 results.add(result);
+                LockSupport.parkNanos(pauseNanos);
               }
               if (hasWrites) {
                 session.commit();
-              } else if (isInteractive) {
+              } else if (begin != null) {
                 session.execute(Request.of("COMMIT"));
               }
             });

@@ -222,6 +222,21 @@ public final class LoadGenerator {
                 longestBoundMicros,
                 () -> findHomeRegion(siteIndex),
                 random));
+    // One at the lease holder and one at its neighbor.
+    for (int index = 0; index < 2; index++) {
+      startClient(
+          "block-reader-",
+          siteIndex,
+          index,
+          READER_THINK_TIME,
+          (session, callId, random) ->
+              lists.runReadBlock(
+                  session,
+                  callId,
+                  findHomeRegion(siteIndex),
+                  () -> random.nextInt(regionCount),
+                  random));
+    }
     startClient(
         "shared-reader-",
         siteIndex,
