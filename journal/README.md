@@ -86,6 +86,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Deltas and escrow](deltas-and-escrow.md)
 - [Explicit locks](explicit-locks.md)
 - [Snapshots across schema changes](fences-and-snapshots.md)
+- [Home reads in a block, under guards](guarded-blocks.md)
 - [Hot rows in other forms](hot-rows.md)
 - [Large transactions](large-transactions.md)
 - [Reference rows in transactions that write](leased-reads-in-writers.md)

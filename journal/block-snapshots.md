@@ -18,7 +18,7 @@ This assumes that a snapshot is a scalar timestamp. The other options were compa
 | Leaders promise a bound on their timestamps, by the 5% limit on drift | The reader's timestamp is a one-way delay and the drift ahead, and the local writers wait that out. |
 | [Locks until the round ends](plain-begin.md) | 40001 after a lost lock. |
 
-**So the goal of a home read as fast as with autocommit is missed.** The floor is the round trip to the farthest leader.
+**So the goal of a home read as fast as with autocommit was missed** until writers were allowed to wait; see [guards](guarded-blocks.md).
 
 ## What bounds the wait
 

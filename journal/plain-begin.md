@@ -1,5 +1,7 @@
 # Reads in a plain BEGIN
 
+[Guards](guarded-blocks.md) have since replaced this decision.
+
 ## Problem
 
 `BEGIN; SELECT sum(balance) FROM accounts;` took shared locks, and stopped every transfer until the client ended the transaction.
