@@ -27,6 +27,7 @@ import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.delta.ScanFilter;
 import dev.muro.table.read.ColumnLocks;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import java.util.BitSet;
@@ -71,6 +72,7 @@ public final class StatementPlan {
   private final @Nullable ShippablePlan shippablePlan;
   private final @Nullable ReadProgram readProgram;
   private final boolean hasFilteredScan;
+  private final Map<Integer, Long> readFields = new TreeMap<>();
   private final ColumnLocks columnLocks;
 
   StatementPlan(
@@ -131,6 +133,10 @@ public final class StatementPlan {
     hasFilteredScan =
         readProgram != null
             && physical.operators().stream().anyMatch(each -> isFilteredScan(each.node()));
+    readColumns.forEach(
+        (tableId, columns) ->
+            readFields.put(
+                tableId, ColumnLocks.computeReadFields(catalog.getTable(tableId), columns)));
     this.shippablePlan =
         output == Output.ROWS
                 && modifier == null
@@ -159,9 +165,7 @@ public final class StatementPlan {
       assignedFields.merge(
           each.getTable().id(), each.getAssignedFields(), (left, right) -> left | right);
     }
-    return modifiers.isEmpty()
-        ? ColumnLocks.WHOLE_ROWS
-        : new ColumnLocks(ColumnLocks.SharedScope.PROJECTION, assignedFields, Set.of());
+    return new ColumnLocks(ColumnLocks.SharedScope.PROJECTION, assignedFields, Set.of());
   }
 
   ColumnLocks getColumnLocks() {
@@ -247,6 +251,13 @@ public final class StatementPlan {
         && needsFixedSnapshot()
         && !needsTransaction()
         && !effects.mayReadOwnWrites();
+  }
+
+  /**
+   * Returns a {@link FieldLock} mask of the columns that it reads, by the key spaces that have one.
+   */
+  public Map<Integer, Long> getReadFields() {
+    return readFields;
   }
 
   /** Returns the columns that the operators read, by table identifier. */

@@ -84,6 +84,7 @@ class DirectQueryTest {
   private enum Route {
     DIRECT,
     PROGRAM,
+    BLOCK,
     OPERATORS
   }
 
@@ -122,7 +123,8 @@ class DirectQueryTest {
           assertThat(
                   List.of(
                       runQuery(client, Route.DIRECT, sql, key),
-                      runQuery(client, Route.PROGRAM, sql, key)))
+                      runQuery(client, Route.PROGRAM, sql, key),
+                      runQuery(client, Route.BLOCK, sql, key)))
               .as("%s with %s in phase %d", sql, key, phase)
               .containsOnly(runQuery(client, Route.OPERATORS, sql, key));
         }
@@ -177,7 +179,7 @@ class DirectQueryTest {
             "DELETE FROM notes WHERE (parent + id) % 7 = " + random.nextInt(7));
         int parent = random.nextInt(12);
         for (String sql : queries) {
-          assertThat(runQuery(client, step % 2 == 0 ? Route.DIRECT : Route.PROGRAM, sql, parent))
+          assertThat(runQuery(client, Route.values()[step % 3], sql, parent))
               .as("%s with %d in step %d", sql, parent, step)
               .isEqualTo(runQuery(client, Route.OPERATORS, sql, parent));
         }
@@ -429,7 +431,13 @@ class DirectQueryTest {
   /** Returns the rows or the SQLSTATE. */
   private static String runQuery(Connection client, Route route, String sql, @Nullable Integer key)
       throws SQLException {
-    client.setAutoCommit(route != Route.OPERATORS);
+    boolean isBlock = route == Route.BLOCK || route == Route.OPERATORS;
+    client.setAutoCommit(!isBlock);
+    if (route == Route.OPERATORS) {
+      // A block that begins with a query of the catalog has no guarded snapshot, and runs no
+      // program.
+      TestCluster.executeSql(client, "SELECT 1 FROM pg_am");
+    }
     try (PreparedStatement query = client.prepareStatement(sql)) {
       // A row limit in the Execute message needs a portal.
       query.setMaxRows(route == Route.PROGRAM ? 1000 : 0);
@@ -453,7 +461,7 @@ class DirectQueryTest {
     } catch (SQLException e) {
       return e.getSQLState();
     } finally {
-      if (route == Route.OPERATORS) {
+      if (isBlock) {
         client.rollback();
         client.setAutoCommit(true);
       }

@@ -2,20 +2,25 @@ package dev.muro.engine.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Futures;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
 import dev.muro.planner.StatementPlan;
 import dev.muro.txn.api.BlockSnapshot;
+import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.RoundReader;
+import dev.muro.txn.api.SnapshotReads;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +34,10 @@ final class BlockReads implements RoundReader {
   private final EngineServices services;
   private final List<ReadRequest> unrecordedRequests = new ArrayList<>(0);
   private final List<ReadResult> unrecordedResults = new ArrayList<>(0);
+
+  /** By key space, the fields that the programs so far may have read. */
+  private final Map<Integer, Long> readFields = new HashMap<>(0);
+
   private @Nullable BlockSnapshot snapshot;
   private @Nullable KvTransaction transaction;
 
@@ -57,7 +66,14 @@ final class BlockReads implements RoundReader {
       return null;
     }
     StatementPlan plan = statement.getPlan(false, evaluation);
-    return plan.hasFilteredScan() ? null : services.queries().tryRunProgram(plan, this, evaluation);
+    if (plan.hasFilteredScan()) {
+      return null;
+    }
+    plan.getReadFields()
+        .forEach(
+            (keySpaceId, fields) ->
+                readFields.merge(keySpaceId, fields, (first, second) -> first | second));
+    return services.queries().tryRunProgram(plan, this, evaluation);
   }
 
   @Override
@@ -79,10 +95,16 @@ final class BlockReads implements RoundReader {
   /** Completes the read set. It must precede each statement or commit that locks. */
   void recordReads() {
     if (!unrecordedRequests.isEmpty()) {
+      Map<Integer, Long> fields = Map.copyOf(readFields);
       Futures.await(
           requireNonNull(transaction)
               .recordSnapshotReads(
-                  List.copyOf(unrecordedRequests), List.copyOf(unrecordedResults)));
+                  new SnapshotReads(
+                      List.copyOf(unrecordedRequests),
+                      List.copyOf(unrecordedResults),
+                      key ->
+                          fields.getOrDefault(
+                              StorageKeys.getKeySpaceId(key), FieldLock.ALL_FIELDS))));
       unrecordedRequests.clear();
       unrecordedResults.clear();
     }

@@ -83,6 +83,16 @@ public record ColumnLocks(
     return new FieldLock(projected | keys, keys);
   }
 
+  /**
+   * Returns the mask for a read of {@code columns} in the key space with the identifier of {@code
+   * table}.
+   */
+  public static long computeReadFields(TableDescriptor table, BitSet columns) {
+    return table.layout().isSliced() || columns.cardinality() >= table.columns().size()
+        ? FieldLock.ALL_FIELDS
+        : FieldLock.toMask(columns);
+  }
+
   /** Index entries have no columns. The readers of parts decode more than their projection. */
   private static boolean readsOnlyRows(List<ReadRequest> requests, TableDescriptor table) {
     return !table.layout().isSliced()

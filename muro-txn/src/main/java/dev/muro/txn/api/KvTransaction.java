@@ -160,11 +160,8 @@ public interface KvTransaction extends WriteSet, LockingReader, ExplicitLocks {
     throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
   }
 
-  /**
-   * Counts {@code requests} as read, for which the adopted snapshot has returned {@code results}.
-   */
-  default CompletableFuture<Void> recordSnapshotReads(
-      List<ReadRequest> requests, List<ReadResult> results) {
+  /** Adds {@code reads} of the adopted snapshot to the read set. */
+  default CompletableFuture<Void> recordSnapshotReads(SnapshotReads reads) {
     throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
   }
 }

@@ -423,7 +423,7 @@ final class LockingSession {
         && KeyRange.ofReads(requests).stream()
             .anyMatch(each -> scope.isSnapshotKey(each.start()))) {
       if (!round.exclusive() && mode instanceof ReadMode.Default) {
-        return snapshot.read(requests);
+        return snapshot.read(round);
       }
       scope.close();
     }
@@ -489,7 +489,7 @@ final class LockingSession {
   private CompletableFuture<List<ReadResult>> startRead(ReadRound round) {
     List<ReadRequest> requests = round.requests();
     if (options.policy() == ReadPolicy.SNAPSHOT) {
-      return snapshot.read(requests);
+      return snapshot.read(round);
     }
     isOnlyLock = requests.size() == 1 && owner.getLockedGroups().isEmpty();
     return ReadFanOut.readAll(

@@ -23,6 +23,7 @@ import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.SnapshotReads;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
@@ -474,10 +475,9 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public CompletableFuture<Void> recordSnapshotReads(
-      List<ReadRequest> reads, List<ReadResult> results) {
+  public CompletableFuture<Void> recordSnapshotReads(SnapshotReads reads) {
     started = true;
-    return runOnLoop(() -> session.snapshot.recordReads(reads, results));
+    return runOnLoop(() -> session.snapshot.recordReads(reads));
   }
 
   @Override

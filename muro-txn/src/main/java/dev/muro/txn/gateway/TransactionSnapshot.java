@@ -8,8 +8,8 @@ import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.SnapshotReads;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +39,17 @@ final class TransactionSnapshot {
   }
 
   /** A later, higher timestamp of {@link #block} is valid for the earlier reads too. */
-  void recordReads(List<ReadRequest> requests, List<ReadResult> results) {
+  void recordReads(SnapshotReads reads) {
+    recordReads(reads, requireNonNull(block).getPresentTimestamp());
+  }
+
+  private void recordReads(SnapshotReads reads, long timestamp) {
     owner.assignPriority();
     readSet.recordSnapshotRead(
-        ReadSet.listReadRanges(requests, results), requireNonNull(block).getPresentTimestamp());
+        ReadSet.listReadRanges(reads.requests(), reads.results()).stream()
+            .map(read -> read.withFields(reads.fields().applyAsLong(read.range().start())))
+            .toList(),
+        timestamp);
   }
 
   private <T> CompletableFuture<T> continueOnLoop(CompletableFuture<T> future) {
@@ -72,27 +79,24 @@ final class TransactionSnapshot {
             });
   }
 
-  CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
+  CompletableFuture<List<ReadResult>> read(ReadRound round) {
     BlockSnapshot adopted = block;
-    if (adopted != null) {
-      return continueOnLoop(adopted.read(requests))
-          .thenApply(
-              results -> {
-                recordReads(requests, results);
-                return results;
-              });
-    }
-    return open()
-        .thenCompose(
-            snapshot ->
-                snapshot
-                    .readRound(requests)
-                    .thenApply(
-                        results -> {
-                          readSet.recordSnapshotRead(
-                              ReadSet.listReadRanges(requests, results), snapshot.getTimestamp());
-                          return results;
-                        }));
+    return adopted == null
+        ? open()
+            .thenCompose(
+                snapshot -> recordRound(round, snapshot, snapshot.readRound(round.requests())))
+        : recordRound(round, adopted, continueOnLoop(adopted.read(round.requests())));
+  }
+
+  private CompletableFuture<List<ReadResult>> recordRound(
+      ReadRound round, KvSnapshot source, CompletableFuture<List<ReadResult>> answer) {
+    return answer.thenApply(
+        results -> {
+          recordReads(
+              new SnapshotReads(round.requests(), results, _ -> round.fields().fields()),
+              source.getPresentTimestamp());
+          return results;
+        });
   }
 
   /** Returns the snapshot for any reads within {@code spans}. */
