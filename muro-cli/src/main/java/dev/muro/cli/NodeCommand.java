@@ -95,17 +95,27 @@ final class NodeCommand implements Callable<Integer> {
                 },
                 "node-shutdown"));
 
-    MemoryPages.populatePages();
+    // It takes about 10 s, in which the warm-up can use another core.
+    Thread pageLoader = Thread.ofPlatform().name("page-loader").start(NodeCommand::populatePages);
 
     if (warmUpLimit.isPositive()) {
-      warmUpNode(node, warmUpLimit, warmUpDirectory);
+      warmUpNode(node, warmUpLimit, warmUpDirectory, pageLoader);
       ClusterDirectory.deleteRecursively(warmUpDirectory);
     }
     Thread.currentThread().join();
     return ExitCode.OK;
   }
 
-  private static void warmUpNode(MuroNode node, Duration maxCompileTime, Path directory)
+  private static void populatePages() {
+    try {
+      MemoryPages.populatePages();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(NodeCommand.class).warn("cannot make the heap resident", e);
+    }
+  }
+
+  private static void warmUpNode(
+      MuroNode node, Duration maxCompileTime, Path directory, Thread pageLoader)
       throws InterruptedException {
     WarmUpState state = node.getWarmUpState();
     boolean hasWarmPeer = node.hasWarmPeer();
@@ -116,6 +126,7 @@ final class NodeCommand implements Callable<Integer> {
             maxCompileTime,
             () -> !hasWarmPeer && node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
         .runWorkload(directory);
+    pageLoader.join();
     state.endCompiling();
     while (state.isCold()) {
       Thread.sleep(WARM_UP_POLL_INTERVAL);

@@ -30,16 +30,20 @@ final class WarmUpClient {
       CREATE TABLE movements (item bigint NOT NULL REFERENCES items, id bigint, quantity numeric(14,3) NOT NULL,
         moment timestamptz NOT NULL, note text, PRIMARY KEY (item, id));
       CREATE INDEX ON movements (item, moment)""",
+          // The layout of a history: closed months without an index, and an open slice.
+          "ALTER TABLE movements SET (slice_column = moment, slice_bounds = '2020-02-01, 2020-03-01, 2020-04-01')",
           "INSERT INTO zones VALUES (0), (1); INSERT INTO brands VALUES (0, 'first'), (1, 'second')",
           "INSERT INTO shops SELECT n, n %% %d, 'shop ' || n FROM generate_series(0, %d) n"
               .formatted(ZONE_COUNT, SHOP_COUNT - 1),
           "INSERT INTO items SELECT n, n / 7 %% 2, n %% %d, 'code' || n, 1e6, current_date FROM generate_series(0, %d) n"
               .formatted(SHOP_COUNT, ITEM_COUNT - 1),
-          "INSERT INTO movements SELECT n / 12, -n, 1, now() - n * interval '1 hour', 'initial' FROM generate_series(0, 3000) n",
+          "INSERT INTO movements SELECT n / 12, -n, 1, timestamptz '2020-01-02' + n % 12 * interval '8 days', 'initial' FROM generate_series(0, 3000) n",
+          "CALL muro.close_slices('movements')",
           "CALL muro.place_rows('zones', NULL, '1', 'a', 'a,b,c')",
           "CALL muro.place_rows('zones', '1', NULL, 'b', 'a,b,c')",
           "CALL muro.place_rows('brands', NULL, NULL, 'c', 'a,b,c', 'a,b')");
 
+  private static final String READ_STOCK = "SELECT id, stock FROM items WHERE id = ?";
   private static final String CHANGE_STOCK = "UPDATE items SET stock = stock + ? WHERE id = ?";
   private static final String ADD_MOVEMENT = "INSERT INTO movements VALUES (?, ?, ?, ?, ?)";
 
@@ -64,8 +68,8 @@ final class WarmUpClient {
   /** Runs one transaction of a random kind. */
   void runTransaction() throws SQLException {
     long item = drawItem();
-    switch (random.nextInt(12)) {
-      case 0, 1, 2 -> execute("SELECT id, stock FROM items WHERE id = ?", List.of(item));
+    switch (random.nextInt(14)) {
+      case 0, 1, 2 -> execute(READ_STOCK, List.of(item));
       case 3 -> execute("SELECT id, stock FROM items WHERE code = ?", List.of("code" + item));
       case 4, 5 ->
           execute(
@@ -79,7 +83,9 @@ final class WarmUpClient {
           execute(
               "UPDATE shops SET title = ? WHERE id = ?",
               List.of("shop " + random.nextInt(), item % SHOP_COUNT));
-      case 8 -> moveStock(item, /* isInteractive= */ true);
+      case 8 -> executeInBlock(List.of(READ_STOCK), List.of(List.of(item)));
+      case 9 -> executeWithLiterals("SELECT id, stock FROM items WHERE id = " + item);
+      case 10 -> moveStock(item, /* isInteractive= */ true);
       default -> moveStock(item, /* isInteractive= */ false);
     }
   }
@@ -101,10 +107,21 @@ final class WarmUpClient {
             List.of(quantity, Math.max(source, target)),
             List.of(source, random.nextLong(Long.MAX_VALUE), quantity.negate(), now, "out"),
             List.of(target, random.nextLong(Long.MAX_VALUE), quantity, now, "in"));
-    if (!isInteractive) {
+    if (isInteractive) {
+      executeInBlock(statements, parameters);
+    } else {
       execute(String.join(";", statements), parameters.stream().flatMap(List::stream).toList());
-      return;
     }
+  }
+
+  private void executeWithLiterals(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private void executeInBlock(List<String> statements, List<List<Object>> parameters)
+      throws SQLException {
     connection.setAutoCommit(false);
     try {
       for (int index = 0; index < statements.size(); index++) {
