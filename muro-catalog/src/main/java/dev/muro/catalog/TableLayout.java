@@ -4,6 +4,10 @@ import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.types.KeyCodec;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -118,6 +122,31 @@ public record TableLayout(
         .filter(Slice::isClosed)
         .flatMap(slice -> slice.listKeySpaces().stream())
         .toList();
+  }
+
+  /**
+   * Returns the key spaces that nodes store as column segments. The rows of a past slice are sealed
+   * before it closes, which reads them and may drop its indexes. A wrong {@code now} only makes a
+   * node seal early or late, since sealed rows can still be written.
+   */
+  public List<Integer> listSealedKeySpaces(Instant now) {
+    List<Integer> keySpaceIds = new ArrayList<>();
+    for (int index = 1; index < slices.size(); index++) {
+      Instant end =
+          switch (KeyCodec.decode(slices.get(index).lowerBound()).getFirst()) {
+            case Instant instant -> instant;
+            case LocalDateTime time -> time.toInstant(ZoneOffset.UTC);
+            case LocalDate date -> date.atStartOfDay().toInstant(ZoneOffset.UTC);
+            case null, default -> Instant.MAX;
+          };
+      Slice slice = slices.get(index - 1);
+      if (slice.isClosed()) {
+        keySpaceIds.addAll(slice.listKeySpaces());
+      } else if (end.isBefore(now)) {
+        keySpaceIds.addAll(slice.keySpaceIds());
+      }
+    }
+    return keySpaceIds;
   }
 
   TableLayout withSlices(List<Slice> newSlices) {

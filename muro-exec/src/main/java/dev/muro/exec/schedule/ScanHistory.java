@@ -1,7 +1,9 @@
 package dev.muro.exec.schedule;
 
+import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,10 +79,20 @@ public final class ScanHistory {
   }
 
   /**
-   * Returns the readers of each of {@code chunks}. After a new cut of the table, a chunk inherits
-   * those of the earlier chunk that contained its start.
+   * Returns the readers of each of {@code chunks} of {@code layout}. Column segments need no
+   * blocks, so their chunks remember none, and leave a busy node at once.
    */
-  synchronized List<Readers> findReaders(ScanKey key, List<SizedChunk> chunks) {
+  List<Readers> findReaders(ScanKey key, TableLayout layout, List<SizedChunk> chunks) {
+    return layout.listSealedKeySpaces(Instant.now()).contains(key.keySpaceId())
+        ? chunks.stream().map(_ -> new Readers(clock)).toList()
+        : findRecordedReaders(key, chunks);
+  }
+
+  /**
+   * After a new cut of the table, a chunk inherits those of the earlier chunk that contained its
+   * start.
+   */
+  private synchronized List<Readers> findRecordedReaders(ScanKey key, List<SizedChunk> chunks) {
     NavigableMap<Bytes, Readers> previous = scans.getOrDefault(key, new TreeMap<>());
     NavigableMap<Bytes, Readers> current = new TreeMap<>();
     for (SizedChunk sized : chunks) {

@@ -87,7 +87,7 @@ public record Schedule(
         context.cutter().cutTable(placement.keySpaceId(), placement.cutDepth(), layout, tableBytes);
     return ChunkAssignment.create(
         chunks,
-        context.history().findReaders(stage.getScanKey(), chunks),
+        context.history().findReaders(stage.getScanKey(), placement.table().layout(), chunks),
         placement,
         layout,
         stage.hasInputs(),

@@ -3,7 +3,9 @@ package dev.muro.exec.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.SliceState;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
@@ -17,6 +19,8 @@ import dev.muro.replica.Layout;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.KeyCodec;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +43,7 @@ class ChunkHandoverTest {
   private final NodeId firstNode = nodes.getFirst();
   private final StagePlacement.AtData placement =
       new StagePlacement.AtData(createTable(), 1, 1, 0, 0, CopyPreference.CHEAPEST, List.of());
+  private TableLayout tableLayout = placement.table().layout();
   private long nowNanos;
   private final SchedulingContext context =
       new SchedulingContext(
@@ -102,6 +107,24 @@ class ChunkHandoverTest {
   }
 
   @Test
+  void busyNodeHandsOverTheChunksOfAPastSliceAtOnce() {
+    Bytes monthEnd = KeyCodec.encode(LocalDate.of(2020, 1, 1));
+    tableLayout =
+        new TableLayout(
+            tableLayout.columnGroups(),
+            0,
+            List.of(
+                new TableLayout.Slice(Bytes.EMPTY, List.of(1), Map.of(), SliceState.LISTED),
+                new TableLayout.Slice(monthEnd, List.of(2), Map.of(), SliceState.LISTED)),
+            false,
+            null);
+    assertThat(runQuery().owners()).contains(firstNode);
+    context.loads().recordLoad(firstNode, 0.9);
+
+    assertThat(runQuery().nodes()).doesNotContain(firstNode);
+  }
+
+  @Test
   void oldReadsKeepNoChunkAtABusyNode() {
     runQuery();
     nowNanos += 200_000_000_000L;
@@ -157,7 +180,7 @@ class ChunkHandoverTest {
   private ChunkAssignment assignChunks() {
     return ChunkAssignment.create(
         CHUNKS,
-        context.history().findReaders(new ScanHistory.ScanKey(1, Set.of(1)), CHUNKS),
+        context.history().findReaders(new ScanHistory.ScanKey(1, Set.of(1)), tableLayout, CHUNKS),
         placement,
         context.copies().getLayout(),
         false,
