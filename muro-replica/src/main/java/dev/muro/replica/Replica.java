@@ -73,10 +73,10 @@ public interface Replica {
   boolean areAllLoadsPaused();
 
   /**
-   * Starts to transfer the leadership to {@code target}, unless that has not applied {@code
-   * minAppliedIndex} or cannot lead. The group would otherwise wait for its backlog.
+   * Starts to transfer the leadership to {@code target}, unless that cannot lead, lacks {@code
+   * minIndex} or is far from applying it. The group would otherwise wait for its backlog.
    */
-  boolean tryTransferLeadership(NodeId target, long minAppliedIndex);
+  boolean tryTransferLeadership(NodeId target, long minIndex);
 
   long getTerm();
 

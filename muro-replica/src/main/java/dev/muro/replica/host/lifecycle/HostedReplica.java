@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * snapshot replaces its state or it is being removed.
  */
 public final class HostedReplica implements Replica, StateMachine {
+  /** A follower reports its last applied entries only with its answer to the next heartbeat. */
+  private static final int MAX_UNAPPLIED_ENTRY_COUNT = 16;
 
   /** The encoding of log entries. */
   public static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
@@ -552,10 +554,14 @@ public final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
-  public boolean tryTransferLeadership(NodeId target, long minAppliedIndex) {
+  public boolean tryTransferLeadership(NodeId target, long minIndex) {
     return isLeader()
         && getRaftGroup().getFollowers().stream()
-            .anyMatch(each -> each.node().equals(target) && each.appliedIndex() >= minAppliedIndex)
+            .anyMatch(
+                each ->
+                    each.node().equals(target)
+                        && each.matchIndex() >= minIndex
+                        && each.appliedIndex() >= minIndex - MAX_UNAPPLIED_ENTRY_COUNT)
         && getRaftGroup().transferLeadership(target);
   }
 
