@@ -30,6 +30,8 @@ class SealedSliceTest extends ClusterTestBase {
           "SELECT memo, sum(amount) FROM %s WHERE posted_at < '2020-02-01' GROUP BY 1 ORDER BY 1",
           "SELECT * FROM %s WHERE account = 77 ORDER BY posted_at DESC, id LIMIT 10",
           "SELECT * FROM %s WHERE account = 5 AND id IN (5, 405, 805, 6) ORDER BY id",
+          "SELECT count(*), sum(account) FROM owners o WHERE NOT EXISTS (SELECT FROM %s p WHERE p.account = o.account AND amount BETWEEN 1500 AND 1600)",
+          "SELECT count(*), sum(account) FROM owners o WHERE EXISTS (SELECT FROM %s p WHERE p.account = o.account AND memo = 'memo 1' AND amount > 4000)",
           "SELECT md5(string_agg(document, '' ORDER BY id)) FROM %s");
 
   private final AtomicInteger restartCount = new AtomicInteger();
@@ -37,8 +39,11 @@ class SealedSliceTest extends ClusterTestBase {
   @Test
   void answersLikeAPlainTable(@TempDir Path directory) throws Exception {
     executeSql("CALL muro.pause_allocator()");
+    executeSql(
+        "CREATE TABLE owners (account int PRIMARY KEY)",
+        "INSERT INTO owners SELECT generate_series(0, 450)");
     executeOnBoth(
-        "CREATE TABLE %s (account int, id bigint, amount numeric(12,2), posted_at timestamptz NOT NULL, memo text, document text, reference text, PRIMARY KEY (account, id))");
+        "CREATE TABLE %s (account int REFERENCES owners, id bigint, amount numeric(12,2), posted_at timestamptz NOT NULL, memo text, document text, reference text, PRIMARY KEY (account, id))");
     executeSql(
         "ALTER TABLE sealed SET (slice_column = posted_at, slice_bounds = '2020-02-01, 2020-03-01')");
     // The references keep each month above the minimum size for a seal after a compaction too.
@@ -50,6 +55,8 @@ class SealedSliceTest extends ClusterTestBase {
       }
     }
     checkAnswers();
+    assertThat(String.join("\n", executeSql("EXPLAIN " + QUERIES.get(4).formatted("sealed"))))
+        .contains("Path Join");
     assertSqlState("23505", "INSERT INTO sealed VALUES (5, 5, 0, '2020-03-05')");
 
     String backup = "CALL muro.backup('" + directory.resolve("backups") + "')";

@@ -2,9 +2,11 @@ package dev.muro.exec.block;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
+import dev.muro.exec.column.VectorKind;
 import dev.muro.exec.kernel.VectorFilter;
 import dev.muro.storage.StoreView;
 import dev.muro.txn.api.LocalView;
@@ -17,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +31,12 @@ public final class BlockScan implements AutoCloseable {
   /**
    * What to read. A table row has {@code columnCount} columns and then the storage key.
    *
+   * @param outputKeySpaceId replaces {@code keySpaceId} in the keys that the scan outputs
    * @param cachedColumns the columns that a new block should hold besides those that are read
    */
   public record Request(
       int keySpaceId,
+      int outputKeySpaceId,
       int columnCount,
       Expression filter,
       List<Integer> outputColumns,
@@ -57,6 +62,7 @@ public final class BlockScan implements AutoCloseable {
 
   private Bytes position = Bytes.EMPTY;
   private Bytes end = Bytes.EMPTY;
+  private int distinctValueCount = Integer.MAX_VALUE;
 
   /** Creates a scan that has no range yet. */
   public BlockScan(BlockSource source, Request request, EvaluationContext evaluation) {
@@ -69,7 +75,7 @@ public final class BlockScan implements AutoCloseable {
     request.outputColumns().forEach(readColumns::set);
     readColumns.clear(request.columnCount());
     loader = new BlockLoader(source.store());
-    sealedRows = new SealedRows(request.columnCount(), readColumns);
+    sealedRows = new SealedRows(request.columnCount(), readColumns, request.outputKeySpaceId());
     tableRows = new ColumnBatch(request.columnCount() + 1);
     output = new ColumnBatch(request.outputColumns().size());
   }
@@ -96,6 +102,11 @@ public final class BlockScan implements AutoCloseable {
     position = Bytes.max(position, StorageKeys.createKey(request.keySpaceId(), suffix));
   }
 
+  /** See {@link dev.muro.exec.operator.ColumnOperator#allowOneRowPerPrefix}. */
+  public void allowOneRowPerPrefix(int valueCount) {
+    distinctValueCount = valueCount;
+  }
+
   public boolean isRangeFinished() {
     return position.compareTo(end) >= 0;
   }
@@ -112,7 +123,11 @@ public final class BlockScan implements AutoCloseable {
       SourceView current = Objects.requireNonNull(view, "view");
       Bytes rowsEnd = sealedRows.tryLoadRows(new Span(position, end), current.timestamp());
       if (rowsEnd != null) {
-        selectRows(sealedRows::getColumn, null, sealedRows.getRowCount());
+        int count = filterRows(sealedRows::getColumn, null, sealedRows.getRowCount());
+        if (count > 0 && request.outputColumns().contains(request.columnCount())) {
+          count = sealedRows.selectKeys(filter.getSelectedRows(), count, distinctValueCount);
+        }
+        outputSelectedRows(sealedRows::getColumn, count);
         position = rowsEnd;
         return output;
       }
@@ -243,21 +258,58 @@ public final class BlockScan implements AutoCloseable {
         isPrefix
             ? baseEnd
             : reader.listRows(span, baseStart, baseEnd, skipsBase ? 0 : current.base.rowCount());
-    selectRows(
-        column -> getColumn(current, column, skipsBase),
-        isPrefix ? null : reader.getOrderedRows(),
-        count);
+    IntFunction<Vector> columns = column -> getColumn(current, column, skipsBase);
+    outputSelectedRows(
+        columns, filterRows(columns, isPrefix ? null : reader.getOrderedRows(), count));
+    if (request.outputKeySpaceId() != request.keySpaceId()) {
+      for (int column = 0; output.getRowCount() > 0 && column < output.getWidth(); column++) {
+        if (request.outputColumns().get(column) == request.columnCount()) {
+          replaceKeySpace(output.getColumn(column));
+        }
+      }
+    }
   }
 
-  /** Outputs those of {@code rows}, or of the first {@code rowCount}, that pass the filter. */
-  private void selectRows(IntFunction<Vector> columns, int @Nullable [] rows, int rowCount) {
-    int count = rowCount;
-    if (count > 0) {
-      for (int column : filterColumns) {
-        tableRows.setColumn(column, columns.apply(column));
-      }
-      count = filter.selectRows(tableRows, rows, count);
+  /** Gives {@code keys} a copy of their bytes, which a block's other readers still need. */
+  private void replaceKeySpace(Vector keys) {
+    int count = keys.size();
+    if (keys.getKind() != VectorKind.BINARY) {
+      List<Bytes> values =
+          IntStream.range(0, count)
+              .mapToObj(row -> (Bytes) Objects.requireNonNull(keys.getValue(row)))
+              .toList();
+      keys.clear();
+      values.forEach(
+          key ->
+              keys.appendValue(
+                  StorageKeys.createKey(request.outputKeySpaceId(), StorageKeys.getSuffix(key))));
+      return;
     }
+    BytesWriter content = new BytesWriter(count * Vector.getSliceLength(keys.getLongs()[0]));
+    long[] slices = keys.getLongs();
+    for (int row = 0; row < count; row++) {
+      int offset = Vector.getSliceOffset(slices[row]) + StorageKeys.KEY_SPACE_BYTES;
+      int length = Vector.getSliceLength(slices[row]);
+      slices[row] = Vector.createSlice(content.size(), length);
+      content
+          .writeInt(request.outputKeySpaceId())
+          .writeRaw(keys.getBytes(), offset, length - StorageKeys.KEY_SPACE_BYTES);
+    }
+    var _ = keys.resetToSlices(VectorKind.BINARY, content.getBuffer(), content.size(), count);
+  }
+
+  /** Selects those of {@code rows}, or of the first {@code count}, that pass. Returns how many. */
+  private int filterRows(IntFunction<Vector> columns, int @Nullable [] rows, int count) {
+    if (count == 0) {
+      return 0;
+    }
+    for (int column : filterColumns) {
+      tableRows.setColumn(column, columns.apply(column));
+    }
+    return filter.selectRows(tableRows, rows, count);
+  }
+
+  private void outputSelectedRows(IntFunction<Vector> columns, int count) {
     for (int column = 0; count > 0 && column < output.getWidth(); column++) {
       output
           .getColumn(column)

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class SealedRows implements AutoCloseable {
   private final SealedColumns reader = new SealedColumns();
   private final BitSet readColumns;
+  private final int outputKeySpaceId;
 
   /** The table's columns and then the key, each decoded on first use. */
   private final ColumnBatch rows;
@@ -29,7 +30,8 @@ final class SealedRows implements AutoCloseable {
   private Span searchedKeys = new Span(Bytes.EMPTY, Bytes.EMPTY);
   private Span sealedKeys = searchedKeys;
 
-  SealedRows(int columnCount, BitSet readColumns) {
+  SealedRows(int columnCount, BitSet readColumns, int outputKeySpaceId) {
+    this.outputKeySpaceId = outputKeySpaceId;
     this.readColumns = readColumns;
     rows = new ColumnBatch(columnCount + 1);
   }
@@ -91,13 +93,56 @@ final class SealedRows implements AutoCloseable {
       decodedColumns.set(tableColumn);
       vector.clear();
       if (tableColumn == rows.getWidth() - 1) {
-        reader.readKeys(
-            (data, offset, length) -> vector.appendSlice(VectorKind.BINARY, data, offset, length));
+        fillKeys(vector, reader.readKeys(outputKeySpaceId));
       } else {
         reader.readColumn(tableColumn, vector);
       }
     }
     return vector;
+  }
+
+  /**
+   * Decodes only the keys of the first {@code count} of {@code selectedRows}, unless all have been.
+   * It may remove rows from those that repeat the first {@code distinctValueCount} values of an
+   * earlier key, and returns the remaining count.
+   */
+  int selectKeys(int[] selectedRows, int count, int distinctValueCount) {
+    int keyColumn = rows.getWidth() - 1;
+    if (decodedColumns.get(keyColumn)) {
+      return count;
+    }
+    decodedColumns.set(keyColumn);
+    SealedColumns.Keys keys =
+        reader.readKeys(outputKeySpaceId, selectedRows, count, distinctValueCount);
+    fillKeys(rows.getColumn(keyColumn), keys);
+    int remainingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = selectedRows[index];
+      selectedRows[remainingCount] = row;
+      remainingCount += keys.getOffset(row + 1) > keys.getOffset(row) ? 1 : 0;
+    }
+    return remainingCount;
+  }
+
+  private void fillKeys(Vector vector, SealedColumns.Keys keys) {
+    int rowCount = getRowCount();
+    long[] slices =
+        vector.resetToSlices(
+            VectorKind.BINARY, keys.getBytes(), keys.getOffset(rowCount), rowCount);
+    int maxLength = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int length = keys.getOffset(row + 1) - keys.getOffset(row);
+      slices[row] = Vector.createSlice(keys.getOffset(row), length);
+      maxLength = Math.max(maxLength, length);
+    }
+    if (maxLength > Vector.MAX_SLICE_BYTES) {
+      vector.clear();
+      for (int row = 0; row < rowCount; row++) {
+        int offset = keys.getOffset(row);
+        vector.appendSlice(
+            VectorKind.BINARY, keys.getBytes(), offset, keys.getOffset(row + 1) - offset);
+      }
+    }
   }
 
   long estimateHeapBytes() {

@@ -125,6 +125,17 @@ public final class Vector implements ValueSink {
     return longs;
   }
 
+  /**
+   * Like {@link #reset}, for slices of the first {@code sourceLength} bytes of {@code source},
+   * which are not copied. None may be longer than {@link #MAX_SLICE_BYTES}.
+   */
+  public long[] resetToSlices(VectorKind newKind, byte[] source, int sourceLength, int newSize) {
+    long[] slices = reset(newKind, 0, newSize);
+    bytes = source;
+    byteCount = sourceLength;
+    return slices;
+  }
+
   /** Returns the null mask for writing. */
   public boolean[] enableNulls() {
     if (!mayHaveNulls) {

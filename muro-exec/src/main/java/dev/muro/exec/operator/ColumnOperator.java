@@ -22,6 +22,12 @@ public interface ColumnOperator extends Operator {
    */
   default void allowSkipTo(Bytes suffix) {}
 
+  /**
+   * Lets such a scan omit a row once it outputs another whose suffix has the same first {@code
+   * valueCount} values, of which there is at least one.
+   */
+  default void allowOneRowPerPrefix(int valueCount) {}
+
   @Override
   default @Nullable RowBatch nextBatch() {
     ColumnBatch batch = nextColumns();

@@ -39,6 +39,11 @@ final class CountingOperator implements ColumnOperator {
     inputColumns.allowSkipTo(suffix);
   }
 
+  @Override
+  public void allowOneRowPerPrefix(int valueCount) {
+    inputColumns.allowOneRowPerPrefix(valueCount);
+  }
+
   private void countBatch(int rowCount, long startedAtNanos) {
     counters.add(nodeId, Counter.ROWS, rowCount);
     counters.add(nodeId, Counter.NANOS, System.nanoTime() - startedAtNanos);

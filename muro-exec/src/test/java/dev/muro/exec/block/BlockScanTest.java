@@ -469,7 +469,8 @@ class BlockScanTest {
     try (BlockScan scan =
         new BlockScan(
             source,
-            new BlockScan.Request(KEY_SPACE, COLUMN_COUNT, filter, outputColumns, new BitSet()),
+            new BlockScan.Request(
+                KEY_SPACE, KEY_SPACE, COLUMN_COUNT, filter, outputColumns, new BitSet()),
             EvaluationContext.EMPTY)) {
       for (Span range : ranges) {
         for (Bytes start = range.start(); !start.equals(range.end()); ) {

@@ -1,11 +1,13 @@
 package dev.muro.storage.segment;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.types.ValueSink;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the rows of a few consecutive blocks by column, without building their entries. It serves
@@ -14,10 +16,39 @@ import java.util.List;
 public final class SealedColumns implements AutoCloseable {
   private static final int MAX_BLOCK_COUNT = 8;
 
-  /** Receives a key as a slice of {@code data}, which it must not keep. */
-  @FunctionalInterface
-  public interface KeySink {
-    void appendKey(byte[] data, int offset, int length);
+  /** Consecutive user keys in one array. */
+  public static final class Keys {
+    final BytesWriter content = new BytesWriter();
+    int keySpaceId;
+    private final int[] offsets = new int[MAX_BLOCK_COUNT * BlockBuilder.MAX_ROW_COUNT + 1];
+    private int keyCount;
+    int distinctValueCount;
+    private int @Nullable [] selectedRows;
+    private int selectedCount;
+    private int selectedIndex;
+
+    /** Call it once for each row. */
+    boolean isNextRowSelected() {
+      if (selectedRows == null) {
+        return true;
+      }
+      boolean isSelected = selectedIndex < selectedCount && selectedRows[selectedIndex] == keyCount;
+      selectedIndex += isSelected ? 1 : 0;
+      return isSelected;
+    }
+
+    void finishKey() {
+      offsets[++keyCount] = content.size();
+    }
+
+    public byte[] getBytes() {
+      return content.getBuffer();
+    }
+
+    /** Returns the start of the key of {@code row}, which is the end of the preceding one. */
+    public int getOffset(int row) {
+      return offsets[row];
+    }
   }
 
   /** The rows {@code start} to {@code end} of {@code block}. */
@@ -28,7 +59,9 @@ public final class SealedColumns implements AutoCloseable {
   private final long[] numbers = new long[BlockBuilder.MAX_ROW_COUNT];
   private final int[] rowIndexes = new int[BlockBuilder.MAX_ROW_COUNT];
 
-  /** The tags and the numbers of a block's keys. */
+  private @Nullable Keys keys;
+
+  /** The numbers of a block's keys. */
   private long[] keyCells = {};
 
   private int rowCount;
@@ -94,18 +127,41 @@ public final class SealedColumns implements AutoCloseable {
     }
   }
 
-  /** Appends the user keys of the loaded rows. */
-  public void readKeys(KeySink sink) {
+  /**
+   * Returns the keys of the loaded rows, which lie in one key space, as if that were {@code
+   * keySpaceId}. They are valid until the next call.
+   */
+  public Keys readKeys(int keySpaceId) {
+    return readKeys(keySpaceId, null, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * As above, but only the first {@code selectedCount} of the ascending {@code selectedRows} have a
+   * key that is not empty. It may also leave out a key that shares its first {@code
+   * distinctValueCount} values, at least one, with the preceding one.
+   */
+  public Keys readKeys(
+      int keySpaceId, int @Nullable [] selectedRows, int selectedCount, int distinctValueCount) {
+    keys = keys == null ? new Keys() : keys;
+    keys.content.clear();
+    keys.keyCount = 0;
+    keys.selectedRows = selectedRows;
+    keys.selectedCount = selectedCount;
+    keys.selectedIndex = 0;
+    keys.distinctValueCount = distinctValueCount;
+    keys.keySpaceId = keySpaceId;
     for (Rows rows : loadedRows) {
-      int capacity = 2 * rows.block().getKeyCellCount();
+      int capacity = rows.block().getKeyCellCount();
       keyCells = keyCells.length < capacity ? new long[capacity] : keyCells;
-      rows.block().readUserKeys(rows.start(), rows.end(), sink, keyCells, rowIndexes);
+      rows.block().readUserKeys(rows.start(), rows.end(), keys, keyCells, rowIndexes);
     }
+    return keys;
   }
 
   public long estimateHeapBytes() {
     return blocks.stream().mapToLong(SegmentBlock::estimateHeapBytes).sum()
-        + (long) Long.BYTES * keyCells.length;
+        + (long) Long.BYTES * keyCells.length
+        + (keys == null ? 0 : keys.getBytes().length + (long) Integer.BYTES * keys.offsets.length);
   }
 
   @Override

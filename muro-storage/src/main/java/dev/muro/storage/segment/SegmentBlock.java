@@ -220,36 +220,44 @@ final class SegmentBlock implements AutoCloseable {
   }
 
   /**
-   * Passes the keys of the rows {@code start} to {@code end} to {@code sink}, without their section
-   * byte. Each key is built from the first cell in which it differs from the last. The two arrays
-   * are buffers.
+   * Appends the user keys of the rows {@code start} to {@code end} to {@code keys}. Each key
+   * repeats the last up to the first cell in which it differs. The key of an omitted row is empty.
+   * The two arrays are buffers.
    */
   void readUserKeys(
-      int start, int end, SealedColumns.KeySink sink, long[] cells, int[] firstChangedColumns) {
+      int start, int end, SealedColumns.Keys keys, long[] cells, int[] firstChangedColumns) {
     int count = end - start;
-    int[] cellOffsets = new int[keyColumnCount];
     Arrays.fill(firstChangedColumns, 0, count, keyColumnCount);
-    for (int column = keyColumnCount - 1; column >= 0; column--) {
-      decodeChanges(
-          tags[column], start, end, cells, 2 * column * count, column, firstChangedColumns);
-      decodeChanges(
-          numbers[column],
-          start,
-          end,
-          cells,
-          (2 * column + 1) * count,
-          column,
-          firstChangedColumns);
-    }
-    firstChangedColumns[0] = 0;
-    for (int index = 0; index < count; index++) {
-      output.truncate(cellOffsets[firstChangedColumns[index]]);
-      for (int column = firstChangedColumns[index]; column < keyColumnCount; column++) {
-        cellOffsets[column] = output.size();
-        int tagIndex = 2 * column * count + index;
-        writeCell(output, (int) cells[tagIndex], cells[tagIndex + count]);
+    for (int column = keyColumnCount - 1; column > 0; column--) {
+      if (!tags[column].isConstant()) {
+        decodeChanges(tags[column], start, end, cells, column * count, column, firstChangedColumns);
       }
-      sink.appendKey(output.getBuffer(), 1, output.size() - 1);
+      decodeChanges(
+          numbers[column], start, end, cells, column * count, column, firstChangedColumns);
+    }
+    // The first cell is the section and the key space, which the caller replaces.
+    firstChangedColumns[0] = 1;
+    BytesWriter writer = keys.content;
+    int[] cellOffsets = new int[keyColumnCount + 1];
+    cellOffsets[1] = Integer.BYTES;
+    for (int index = 0, previousStart = 0, column = 1; index < count; index++) {
+      column = Math.min(column, firstChangedColumns[index]);
+      if (!keys.isNextRowSelected() || column > keys.distinctValueCount) {
+        keys.finishKey();
+        continue;
+      }
+      int keyStart = writer.size();
+      if (column == 1) {
+        writer.writeInt(keys.keySpaceId);
+      } else {
+        writer.writeRaw(writer.getBuffer(), previousStart, cellOffsets[column]);
+      }
+      for (; column < keyColumnCount; column++) {
+        writeCell(writer, (int) tags[column].get(start + index), cells[column * count + index]);
+        cellOffsets[column + 1] = writer.size() - keyStart;
+      }
+      keys.finishKey();
+      previousStart = keyStart;
     }
   }
 

@@ -178,7 +178,7 @@ class SegmentBenchmark {
           columns.readColumn(0, sink);
           columns.readColumn(3, sink);
           if (readsKeys) {
-            columns.readKeys((_, _, length) -> checksum += length);
+            checksum += columns.readKeys(0).getOffset(columns.getRowCount());
           }
         }
       }

@@ -32,6 +32,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,29 @@ class SegmentFileTest {
     }
   }
 
+  /** A selected key may be missing only after one with the same first value. */
+  private static void checkSelectedKeys(
+      SealedColumns columns, List<Bytes> keys, SplittableRandom random) {
+    int[] rows = IntStream.range(0, keys.size()).filter(_ -> random.nextInt(3) > 0).toArray();
+    for (int distinctValueCount : new int[] {1, Integer.MAX_VALUE}) {
+      SealedColumns.Keys decoded = columns.readKeys(7, rows, rows.length, distinctValueCount);
+      Bytes lastPrefix = null;
+      for (int row = 0; row < keys.size(); row++) {
+        Bytes actual =
+            Bytes.wrap(decoded.getBytes())
+                .slice(decoded.getOffset(row), decoded.getOffset(row + 1));
+        Bytes key = keys.get(row);
+        Bytes prefix = key.slice(0, key.length() == 5 ? 5 : KeyBounds.findFieldEnd(key, 5, 1));
+        if (Arrays.binarySearch(rows, row) < 0) {
+          assertThat(actual).isEqualTo(Bytes.EMPTY);
+        } else if (distinctValueCount > 1 || !actual.isEmpty() || !prefix.equals(lastPrefix)) {
+          assertThat(actual).isEqualTo(Bytes.of(0, 0, 0, 7).concat(key.slice(5, key.length())));
+          lastPrefix = prefix;
+        }
+      }
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void readsByColumnWhatTheRowsHold(long seed) throws IOException {
@@ -102,11 +126,17 @@ class SegmentFileTest {
         assertThat(end).isGreaterThan(range.start());
         Map<Bytes, Bytes> expected = entries.subMap(range.start(), end);
         List<Bytes> actualKeys = new ArrayList<>();
-        columns.readKeys(
-            (data, offset, length) ->
-                actualKeys.add(
-                    Bytes.of(4).concat(Bytes.wrap(data).slice(offset, offset + length))));
+        SealedColumns.Keys decoded =
+            columns.readKeys(new BytesReader(keys.getFirst().slice(1, 5)).readInt());
+        for (int row = 0; row < columns.getRowCount(); row++) {
+          actualKeys.add(
+              Bytes.of(4)
+                  .concat(
+                      Bytes.wrap(decoded.getBytes())
+                          .slice(decoded.getOffset(row), decoded.getOffset(row + 1))));
+        }
         assertThat(actualKeys).isEqualTo(List.copyOf(expected.keySet()));
+        checkSelectedKeys(columns, actualKeys, random);
         List<Object[]> rows =
             expected.values().stream().map(SegmentFileTest::tryDecodeRow).toList();
         allColumns.stream()

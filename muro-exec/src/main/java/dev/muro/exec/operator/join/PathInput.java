@@ -9,6 +9,7 @@ import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
 import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.Operator;
+import dev.muro.types.KeyCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -24,6 +25,7 @@ public final class PathInput {
 
   private final ColumnOperator input;
   private final int keyColumn;
+  private final boolean checksOrder;
 
   public ColumnBatch batch = NO_ROWS;
   public int row;
@@ -36,6 +38,12 @@ public final class PathInput {
   private byte[] lastKey = new byte[StorageKeys.KEY_SPACE_BYTES];
 
   public PathInput(Operator input, int keyColumn) {
+    this(input, keyColumn, /* checksOrder= */ true);
+  }
+
+  /** Without {@code checksOrder}, the caller must pass each row on, so that none is lost. */
+  public PathInput(Operator input, int keyColumn, boolean checksOrder) {
+    this.checksOrder = checksOrder;
     this.input = ColumnOperator.from(input);
     this.keyColumn = keyColumn;
   }
@@ -138,6 +146,20 @@ public final class PathInput {
     }
   }
 
+  /** Lets the input omit all but one of the children of each row like that of {@code parentKey}. */
+  void allowOneChildPerParent(Bytes parentKey) {
+    int valueCount = 0;
+    for (int offset = StorageKeys.KEY_SPACE_BYTES; offset != parentKey.length(); valueCount++) {
+      offset = KeyCodec.skipValue(parentKey, offset);
+      if (offset < 0) {
+        return;
+      }
+    }
+    if (valueCount > 0) {
+      input.allowOneRowPerPrefix(valueCount);
+    }
+  }
+
   /** Moves to the start of the next batch, which invalidates the current one. */
   public void readBatch() {
     ColumnBatch next = input.nextColumns();
@@ -152,7 +174,9 @@ public final class PathInput {
       if (keys.getKind() == VectorKind.OBJECT) {
         flattenKeys(keys);
       }
-      checkOrder();
+      if (checksOrder) {
+        checkOrder();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.exec.operator.join;
 
+import dev.muro.common.Bytes;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.operator.ColumnOperator;
@@ -7,6 +8,8 @@ import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.memory.MemoryReservation;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.types.expr.Expression;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,9 @@ public final class PathJoinOperator implements ColumnOperator {
   /** Known from the first match on. */
   private boolean isProbeChild;
 
+  /** Until the first match, the input of which the join asks only whether it has one, if any. */
+  private @Nullable PathInput existenceInput;
+
   public PathJoinOperator(
       TaskContext context, PlanNode.PathJoin node, Operator probe, Operator build) {
     this.context = context;
@@ -54,6 +60,14 @@ public final class PathJoinOperator implements ColumnOperator {
     buildKeyColumn = node.buildKeyColumn();
     preservesBuildSide = node.specification().kind().preservesBuildSide();
     outputsUnmatchedProbeRows = node.specification().kind().outputsProbeRow(false);
+    if (node.specification().residual().equals(Expression.Constant.TRUE)) {
+      existenceInput =
+          switch (node.specification().kind()) {
+            case BUILD_SEMI, BUILD_ANTI -> this.probe;
+            case PROBE_SEMI, PROBE_ANTI -> this.build;
+            default -> null;
+          };
+    }
     pairs = new JoinPairs(node.specification(), context.evaluation());
     memory = new MemoryReservation(context.memory());
     groupCopy = new ColumnBatch(node.specification().buildWidth());
@@ -141,6 +155,11 @@ public final class PathJoinOperator implements ColumnOperator {
       groupKey = new byte[groupKeyLength];
     }
     System.arraycopy(probe.keyBytes, Vector.getSliceOffset(probeKey), groupKey, 0, groupKeyLength);
+    if (existenceInput != null) {
+      // The key of a parent is as long as the group's, so its input then omits nothing.
+      existenceInput.allowOneChildPerParent(Bytes.wrap(Arrays.copyOf(groupKey, groupKeyLength)));
+      existenceInput = null;
+    }
     groupStart = build.row;
     groupEnd = findGroupEnd(build.row + 1);
     if (groupEnd < build.batch.getRowCount()) {

@@ -47,6 +47,8 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   private final List<SliceScan> slices = new ArrayList<>();
 
   /** The last size of the buffers of {@link #slices}. New ones would grow to it again. */
+  private int distinctValueCount = Integer.MAX_VALUE;
+
   private long bufferBytes;
 
   private final ColumnOperator rows = new RowConverter(this::readRows);
@@ -103,6 +105,12 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   }
 
   @Override
+  public void allowOneRowPerPrefix(int valueCount) {
+    distinctValueCount = valueCount;
+    slices.forEach(slice -> slice.allowOneRowPerPrefix(valueCount));
+  }
+
+  @Override
   public void close() {
     context.memory().removeResource(this);
     source = null;
@@ -135,6 +143,7 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
     if (slices.isEmpty()) {
       streamSliceIndexes()
           .forEach(slice -> slices.add(new SliceScan(context, blocks, tableRead, slice)));
+      allowOneRowPerPrefix(distinctValueCount);
     }
     return true;
   }
@@ -169,7 +178,7 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
     Span suffixes = new Span(range.start(), end);
     List<ColumnOperator> inputs = slices.stream().map(slice -> slice.openRange(suffixes)).toList();
     TableDescriptor table = tableRead.table();
-    return table.layout().isSliced() && tableRead.outputColumns().contains(table.columns().size())
+    return inputs.size() > 1 && tableRead.outputColumns().contains(table.columns().size())
         ? new SliceMerger(inputs, tableRead)
         : new ConcatenationOperator(inputs.size(), inputs::get);
   }

@@ -59,6 +59,9 @@ final class SliceScan implements AutoCloseable {
       BlockScan.Request request =
           new BlockScan.Request(
               table.layout().getKeySpaceId(slice, group),
+              group == 0 && table.layout().isSliced()
+                  ? table.id()
+                  : table.layout().getKeySpaceId(slice, group),
               table.columns().size(),
               isDirect ? read.filter() : Expression.Constant.TRUE,
               columns,
@@ -94,6 +97,13 @@ final class SliceScan implements AutoCloseable {
   void allowSkipTo(Bytes suffix) {
     if (isDirect) {
       parts.getFirst().scan().skipTo(suffix);
+    }
+  }
+
+  /** The merger of several column groups filters later, and so needs all rows. */
+  void allowOneRowPerPrefix(int valueCount) {
+    if (isDirect) {
+      parts.getFirst().scan().allowOneRowPerPrefix(valueCount);
     }
   }
 
