@@ -131,7 +131,6 @@ final class NodeCommand implements Callable<Integer> {
     while (state.isCold()) {
       Thread.sleep(WARM_UP_POLL_INTERVAL);
     }
-    LoggerFactory.getLogger(NodeCommand.class).info("the node is warm");
   }
 
   private void storeJoinedConfig(NodeConfig original, NodeConfig joined) throws IOException {

@@ -104,6 +104,8 @@ class StandbyMirrorTest {
     assertThat(cluster.getSimulation().tryRunUntil(state::isCold, Duration.ofSeconds(3)))
         .isEqualTo(isPeak);
     cluster.runFor(Duration.ofSeconds(5));
+    assertThat(state.isCold()).isEqualTo(isPeak);
+    cluster.runFor(Duration.ofSeconds(2));
     assertThat(state.isCold()).isFalse();
   }
 

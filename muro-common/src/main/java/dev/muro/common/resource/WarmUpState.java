@@ -2,6 +2,8 @@ package dev.muro.common.resource;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Whether a node is <em>cold</em>: too slow for a peak's clients or for the leader of a busy group.
@@ -14,6 +16,8 @@ public final class WarmUpState {
   /** The message with which a cold node refuses a session. */
   public static final String SESSION_REFUSAL = "this node is warming up; connect to another node";
 
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpState.class);
+
   /** The wait for the replicas and caches after the code is compiled. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(60).toNanos();
 
@@ -22,6 +26,9 @@ public final class WarmUpState {
 
   /** A leader reports its peak within this time of a node's return. */
   private static final long RETURN_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** The loads start only once the reports of all spans have come, and the loops keep up again. */
+  private static final long MIN_RETURN_WAIT_NANOS = Duration.ofSeconds(6).toNanos();
 
   /** Enough for operators and probes, and too few to saturate interpreted code. */
   private static final int MAX_COLD_SESSION_COUNT = 16;
@@ -52,6 +59,7 @@ public final class WarmUpState {
   private volatile boolean isEnabled;
 
   private long waitedNanos;
+  private long minWaitNanos;
 
   /** The last time at which the node ran and reached most others; null before the first. */
   private @Nullable Long contactNanos;
@@ -94,8 +102,10 @@ public final class WarmUpState {
     if (isEnabled && returnNanos != null && phase == Phase.WARM) {
       returnNanos = null;
       waitedNanos = 0;
+      minWaitNanos = MIN_RETURN_WAIT_NANOS;
       limitsSessions = true;
       phase = Phase.CATCHING_UP;
+      LOG.info("the node is cold, since it has missed part of a peak");
     }
   }
 
@@ -105,8 +115,9 @@ public final class WarmUpState {
   public void recordProgress(boolean isBehind, boolean isLoading, long elapsedNanos) {
     if (phase == Phase.CATCHING_UP || phase == Phase.LOADING) {
       waitedNanos += elapsedNanos;
-      if (waitedNanos >= MAX_WAIT_NANOS || !(isBehind || isLoading)) {
+      if (waitedNanos >= MAX_WAIT_NANOS || !(isBehind || isLoading || waitedNanos < minWaitNanos)) {
         phase = Phase.WARM;
+        LOG.info("the node is warm");
       } else {
         phase = isBehind ? Phase.CATCHING_UP : Phase.LOADING;
       }

@@ -118,6 +118,7 @@ final class MirrorFeed {
       loads.readMirrorChunk(
           poll.load(),
           tailShape,
+          isStandby,
           chunk -> {
             load = new MirrorBatch.Load(chunk);
             scheduleBatch(0);

@@ -186,9 +186,16 @@ public final class CacheLoads {
     candidatesByTarget.remove(target);
   }
 
-  /** Reads a chunk for a mirror in the background. The callback gets null after a failure. */
+  /**
+   * Reads a chunk for a mirror in the background. The callback gets null after a failure.
+   *
+   * @param isStandby whether this node only follows the group, so that the chunk delays no commit
+   */
   public void readMirrorChunk(
-      Span range, @Nullable TailShape tailShape, Consumer<@Nullable CacheChunk> callback) {
+      Span range,
+      @Nullable TailShape tailShape,
+      boolean isStandby,
+      Consumer<@Nullable CacheChunk> callback) {
     ResidencyCandidate local =
         localTarget == null || tailShape == null
             ? null
@@ -200,9 +207,8 @@ public final class CacheLoads {
       callback.accept(new CacheChunk(List.of(), local.remainingBytes));
       return;
     }
-    boolean hasBacklog = node.getControls().background().isConstrained();
-    readLocalChunk(
-        range, tailShape, hasBacklog ? MAX_CHUNK_BYTES : MAX_MIRROR_CHUNK_BYTES, callback);
+    boolean isUrgent = isStandby || node.getControls().background().isConstrained();
+    readLocalChunk(range, tailShape, isUrgent ? MAX_CHUNK_BYTES : MAX_MIRROR_CHUNK_BYTES, callback);
   }
 
   private void readLocalChunk(
@@ -444,6 +450,7 @@ public final class CacheLoads {
   private void loadChunk(ResidencyCandidate candidate) {
     Span remainder = candidate.span.getRemainder();
     if (candidate.span.getSizeBytes() == 0) {
+      loadingEndNanos = Math.max(loadingEndNanos, node.getMonotonicNanos() + Timeouts.TICK_NANOS);
       LOG.debug(
           "Loading {} into {} with tail {}: {} reads, {} for a failover, {} writes",
           remainder,
