@@ -74,9 +74,30 @@ The same node and rows as above, on a shared machine, one run each with a profil
 | Predicted ranges in 50 slices, with a lookup per directory key | 136,000 | 6.3; 2.5 |
 | 28 slices, a binary search for a row's slice, probes of overlapping slices only, and a seek per run of directory keys | 364,000 | 3.5; 1.5 |
 
+## At the real size
+
+`deep` with f80399b4, loaded by account, in one run on a shared machine at a load average of 50. Every answer was right.
+
+| | Unsliced, 782d3b42 | Sliced |
+|---|---|---|
+| Load | 696 s | 544 s, and 21 µs of CPU per row over three copies |
+| Stores; column blocks | 28 GB; 9 GB | 7 GB; 0.2 GB |
+| Missed on payday; moves and rewrites during it | 0 | 0; none |
+| Audits answered in 72 s, without trial balances | 0 | 19: a month's in 1.0 to 1.4 s, a year's in 3.6 s, the whole history's in 11.6 s |
+
+The tellers' p99 of that run says little, since the load generator itself lagged by 13 ms. The run showed three faults of the planner over slices:
+
+| Observation | Cause | After the change, on 5 million rows |
+|---|---|---|
+| It estimated 27 million rows for 146 million. | The sampled spans are small in each slice, and small spans were measured uncompressed. A collection also used a size from before the tables that it had read first. | 5.00 million instead of 1.45 |
+| A scan of all months took 270 ns a row. | It merged its slices by a storage key that the next operator discarded. | 27 ns |
+| It preferred 6,125 lookups, which took 1.1 s, to a scan of 0.15 s. | A lookup was priced as one seek, and makes one per slice. | It scans. |
+
+## Converting an existing table
+
+The first rewrite gives the present month a slice. The rest is then closed and sealed in place, which frees its index and most of its bytes. Only then do further rewrites cut months off its newest end, a tenth of the table each.
+One rewrite for all months would store every document twice, and one per month would scan the remaining narrow rows 24 times. During these rewrites today's inserts keep their deferred claims, since both forms store them alike.
+
 ## Not done
 
-- An existing table that is sliced as it grows keeps its history in one slice. Cutting that by month in one rewrite copies nearly all of it. A rewrite per month would scan
-  the whole old slice each time, because its rows are ordered by parent.
-- A table that is filled by `INSERT` keeps its documents with the narrow columns until the allocator cuts them off.
 - The checksum pass of a rewrite scans every slice whose rows moved.

@@ -143,6 +143,9 @@ final class AccessPlanner {
     boolean isCovered = index.coversColumns(table.descriptor(), toColumns(table, required));
     boolean readsRows = index.kind() != IndexDescriptor.Kind.CLUSTERED && !isCovered;
     double seekCount = rangeCount * (readsParent ? 2 : 1) + (readsRows ? rowCount : 0);
+    if (!isOrdered && !match.isPoint()) {
+      seekCount += rangeCount * (countSoughtSlices(table, index) - 1);
+    }
     TableDescriptor anchor = path == null ? null : path.anchor();
     if (anchor != null) {
       // Each row of the anchor is read, and its children are a range of their own.
@@ -192,6 +195,25 @@ final class AccessPlanner {
                 .estimateSeeks(seekCount, rowCount, bytes)
                 .then(search.model.estimateHashJoin(probeRowCount, rowCount, 0)))
         .then(reads.alongside(search.pricer.priceReads(reader, data, roundCount, firstPartBytes)));
+  }
+
+  /** Returns in how many slices a range of {@code index} is sought. */
+  private long countSoughtSlices(Relation.Table table, IndexDescriptor index) {
+    TableLayout layout = table.descriptor().layout();
+    if (!layout.hasWholeSlices()
+        || (index.kind() != IndexDescriptor.Kind.CLUSTERED && !layout.isIndexSliced(index))) {
+      return 1;
+    }
+    return Math.max(
+        1,
+        IntStream.range(0, layout.slices().size())
+            .filter(pruneSlices(table)::containsSlice)
+            .count());
+  }
+
+  private SliceRange pruneSlices(Relation.Table table) {
+    return search.estimator.pruneSlices(
+        table.descriptor(), table.toTableColumns(Expressions.combineConjuncts(table.predicates())));
   }
 
   /** Prices the rows of {@code table} that tasks at the copies of {@code host} fetch remotely. */
@@ -298,9 +320,7 @@ final class AccessPlanner {
     TableDescriptor descriptor = table.descriptor();
     IndexDescriptor index = descriptor.getClusteredIndex();
     TableLayout layout = descriptor.layout();
-    SliceRange slices =
-        search.estimator.pruneSlices(
-            descriptor, table.toTableColumns(Expressions.combineConjuncts(table.predicates())));
+    SliceRange slices = pruneSlices(table);
     List<Integer> keySpaceIds = layout.listKeySpaces(new BitSet(), slices);
     Footprint footprint =
         search.pricer.locateData(

@@ -4,6 +4,7 @@ import dev.muro.common.Invariants;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.exec.plan.TableRead;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.List;
@@ -93,13 +94,38 @@ record Candidate(
       Cost work,
       Supplier<String> text) {
     return new Candidate(
-        () -> parent.apply(createNode()),
+        () -> dropUnusedKey(parent.apply(createNode())),
         List.of(this),
         outputs,
         outputRows,
         price.then(distribution.footprint().spreadWork(work)),
         distribution,
         text);
+  }
+
+  /**
+   * A scan outputs its storage key last, in case a path join follows. If a projection discards it
+   * at once, the scan need neither build the keys nor merge its slices.
+   */
+  private static PlanNode dropUnusedKey(PlanNode node) {
+    if (!(node instanceof PlanNode.Project(PlanNode.RangeScan(TableRead read), var expressions))) {
+      return node;
+    }
+    int last = read.outputColumns().size() - 1;
+    if (last < 1
+        || read.outputColumns().get(last) != read.table().columns().size()
+        || expressions.stream()
+            .anyMatch(each -> Expressions.getReferencedColumns(each).get(last))) {
+      return node;
+    }
+    TableRead narrowed =
+        new TableRead(
+            read.table(),
+            read.filter(),
+            List.copyOf(read.outputColumns().subList(0, last)),
+            read.forUpdate(),
+            read.waitPolicy());
+    return new PlanNode.Project(new PlanNode.RangeScan(narrowed), expressions);
   }
 
   private static int findColumn(int variable, List<Integer> variables) {

@@ -140,7 +140,10 @@ final class StatisticsCollector {
   private void publishTable(Catalog catalog, TableDescriptor table) {
     // Taken first, so that of two concurrent collections the later one prevails.
     long version = cache.createVersion(clock.getWallNanos());
-    TableStatistics statistics = collectTable(catalog, table, cache.getStoredBytes(table));
+    // A load can have multiplied the size while earlier tables were read.
+    long storedBytes =
+        estimateSizes(List.of(BlockSketcher.listSpans(table, StorageKeys.ALL_SUFFIXES))).getFirst();
+    TableStatistics statistics = collectTable(catalog, table, storedBytes);
     cache.putTable(table.name(), PublishedTable.of(version, table, statistics));
     collectedAtNanosByName.put(table.name(), clock.getMonotonicNanos());
   }

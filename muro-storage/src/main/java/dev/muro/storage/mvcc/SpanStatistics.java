@@ -6,6 +6,7 @@ import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.segment.SealedRange;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,13 +45,26 @@ public final class SpanStatistics {
       return estimateBytes;
     }
     long scannedBytes = 0;
+    long rowCount = 0;
     try (StoreView view = store.openSamplingView();
         StoreIterator iterator = view.openIterator(range, Direction.FORWARD)) {
       while (scannedBytes < 4 * EXACT_SCAN_BYTES && iterator.next()) {
         scannedBytes += iterator.getKey().length() + iterator.getValue().length();
+        rowCount++;
       }
     }
-    return scannedBytes;
+    if (scannedBytes <= estimateBytes) {
+      return scannedBytes;
+    }
+    // A sealed row takes a fraction of its bytes, and small spans must add up to large ones.
+    try (StoreView view = store.openScanView()) {
+      SealedRange sealed = view.findSealedRange(range);
+      return sealed == null
+          ? scannedBytes
+          : Math.max(
+              scannedBytes < 4 * EXACT_SCAN_BYTES ? 1 : estimateBytes,
+              rowCount * sealed.file().getSizeBytes() / Math.max(1, sealed.file().getRowCount()));
+    }
   }
 
   /**
