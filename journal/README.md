@@ -122,6 +122,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Real-time priority for the loops](real-time-loops.md)
 - [Collections and cache loads at the peak](collection-frequency.md)
 - [Admission control](admission-control.md)
+- [Overload at the session loop](session-overload.md)
 - [Admission intervals](admission-intervals.md)
 - [Audits beside the tellers](audits-beside-tellers.md)
 - [Background work beside the tellers](background-budget.md)

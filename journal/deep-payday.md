@@ -61,6 +61,21 @@ Blank cells are under 0.02 cores, or 0.3 waiting threads. The figures by site we
 | Audits in 782d3b42 | The first audit, `region_flows`, took 32 s after the load and 49 s after the restart. The next, `segment_totals`, never answered, and ended with 08006. The cause is not established. Query threads wait for a core at the hot site, and [the first audit builds column blocks](bugs/first-audit-builds-blocks.md). c18afc5e had that cost too, and answered. |
 | Everything with slicing on | The hot site answered about half of the peak. A rewrite job was still failing (`SPAN_PASS` unanswered within 4 s) after the load and in both runs whose logs were read. This build suspends tails during such a rewrite, which dda37099 has changed, so repeat the series. The allocator also split a group in each run. |
 
+## Why the audits did not finish
+
+They were building column blocks. On a shared machine, 15b164a7 was loaded and run twice:
+
+| Run | Audits |
+|---|---|
+| After the load, with 100 s of warm-up | The first ones took 32 and 34 s, and ended before the peak. Then 31 answered, with medians of 1.3 to 2.6 s. |
+| After a restart, with 30 s of warm-up | The second was still building when the peak began, and had not ended a minute later. |
+
+A region's blocks take about 50 s of CPU at each copy that reads it. In the second run all other nodes' tasks were idle, and waited for `r01-2`, whose tasks had run for 3 s and waited 57 s for a core.
+The earlier series had a warm-up of 60 s, so the builds probably overlapped their peaks too. No change of the audits' code was found, and c18afc5e once took 67 s. Why it usually finished sooner is not established.
+
+Sliced histories, now the default, need no blocks for past months. One rule still assumed them: a chunk left a busy node only by a sixteenth per query. With slicing on, `r01-2` still spent 0.12 cores on audits at the peak,
+and 1.07 query threads waited for its cores. Chunks of column segments now leave at once (7ac81cd8).
+
 ## Wrong guesses and leads
 
 - The thread class `moves` seemed to show that a6b5aef8's rebalancing, one or two moves a run, caused its transfers' tail. That class also runs cache loads: it takes 0.56 cores at `hq-1` in a run without any move.
