@@ -71,6 +71,9 @@ class RoleTest extends ClusterTestBase {
     }
     assertFailure("22023", () -> executeSql("ALTER ROLE analyst SET muro.priority = 'urgent'"));
     assertFailure("0A000", () -> executeSql("ALTER ROLE analyst SET lock_timeout = 5"));
+    executeSql("ALTER ROLE analyst SET \"muro.priority\" TO 'high'");
+    assertThat(executeSql("SELECT setconfig FROM pg_db_role_setting"))
+        .containsExactly("{muro.priority=high}");
     executeSql("ALTER ROLE analyst RESET muro.priority");
     try (Connection session = logIn("analyst", "y")) {
       assertThat(TestCluster.executeSql(session, query + " AND rolconfig IS NULL"))

@@ -2,6 +2,7 @@ package dev.muro.sql.parser;
 
 import dev.muro.catalog.access.Role;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.resource.SessionPriority;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.AccessChange;
 import dev.muro.sql.ast.AccessChange.ChangeMembers;
@@ -99,17 +100,22 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
           List.of(role),
           new Recipients(addsUsers, tokens.parseList(this::parseRole), false, false));
     }
-    if (tokens.accept("reset", "muro", ".", "priority") || tokens.accept("reset", "all")) {
-      return new AccessChange.SetPriority(role, null);
-    }
-    if (tokens.accept("set", "muro", ".", "priority")) {
-      return new AccessChange.SetPriority(role, parseSettingValue());
-    }
-    if (tokens.acceptAny("set", "reset", "in")) {
+    tokens.rejectUnsupported("in", "database");
+    boolean isSet = tokens.isAt("set");
+    if (tokens.acceptAny("set", "reset")) {
+      if ((!isSet && tokens.accept("all")) || isPriorityName(tokens.parseIdentifier())) {
+        return new AccessChange.SetPriority(role, isSet ? parseSettingValue() : null);
+      }
       throw SqlErrors.createUnsupported(
           "ALTER ROLE ... SET of another parameter than muro.priority");
     }
     return new AccessChange.AlterRole(role, parseRoleOptions(false, () -> false));
+  }
+
+  /** Consumes the rest of a parameter's name. pg_dumpall quotes the name as a whole. */
+  private boolean isPriorityName(String firstPart) {
+    return SessionPriority.SETTING_NAME.equalsIgnoreCase(
+        tokens.accept(".") ? firstPart + "." + tokens.parseIdentifier() : firstPart);
   }
 
   /** Returns null for DEFAULT. */

@@ -5,7 +5,6 @@ CREATE TABLE pg_amproc (oid oid, amprocfamily oid);
 CREATE TABLE pg_cast (oid oid, castsource oid, casttarget oid, castfunc oid, castcontext text, castmethod text);
 CREATE TABLE pg_collation (oid oid, collname name, collnamespace oid, collowner oid, collencoding int4);
 CREATE TABLE pg_conversion (oid oid, conname name, connamespace oid, conowner oid);
-CREATE TABLE pg_db_role_setting (setdatabase oid, setrole oid, setconfig text[]);
 CREATE TABLE pg_event_trigger (oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled text, evttags text[]);
 CREATE TABLE pg_foreign_data_wrapper (oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl text[], fdwoptions text[]);
 CREATE TABLE pg_foreign_server (oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl text[], srvoptions text[]);
@@ -17,6 +16,7 @@ CREATE TABLE pg_operator (oid oid, oprname name, oprnamespace oid, oprowner oid,
 CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
 CREATE TABLE pg_policies (schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, qual text, with_check text);
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text);
+CREATE TABLE pg_parameter_acl (oid oid, parname text, paracl text[]);
 CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
   pubtruncate bool, pubviaroot bool);
 CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);

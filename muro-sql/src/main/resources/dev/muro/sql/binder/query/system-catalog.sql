@@ -122,7 +122,11 @@ CREATE VIEW pg_catalog.pg_user AS
     '********' passwd, rolvaliduntil valuntil, CASE WHEN role_setting IS NOT NULL THEN ARRAY[role_setting] END useconfig
   FROM muro_catalog.roles WHERE rolcanlogin;
 
-CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option FROM muro_catalog.members;
+-- The grantor of a membership is not stored, and appears as a dropped role does.
+CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, 0::oid grantor, admin_option FROM muro_catalog.members;
+
+CREATE VIEW pg_catalog.pg_db_role_setting AS
+  SELECT 0::oid setdatabase, oid setrole, ARRAY[role_setting] setconfig FROM muro_catalog.roles WHERE role_setting IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_tables AS
   SELECT schema_name schemaname, relname tablename, pg_get_userbyid(relowner) tableowner, NULL::name tablespace, relhasindex hasindexes
