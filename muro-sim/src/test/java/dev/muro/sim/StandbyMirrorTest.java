@@ -109,6 +109,25 @@ class StandbyMirrorTest {
     assertThat(state.isCold()).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30, 900})
+  void busyMirrorsNodeIsNotReadyWhileItsSiteLacksACopy(int readsPerTick) {
+    WarmUpState state = cluster.getSimulation().getNode(HOME_NEIGHBOR).getControls().warmUp();
+    for (int tick = 0; tick < 5; tick++) {
+      for (int count = 0; count < readsPerTick; count++) {
+        var _ = bank.readAccount(HOME_NEIGHBOR, HOME_ACCOUNT);
+      }
+      cluster.runFor(Duration.ofMillis(300));
+    }
+    assertThat(state.isCopyLost()).isFalse();
+
+    pauseNode(HOME_LEADER, Duration.ofSeconds(20));
+    assertThat(state.isCopyLost()).isEqualTo(readsPerTick == 900);
+
+    cluster.runFor(Duration.ofSeconds(12));
+    assertThat(state.isCopyLost()).isFalse();
+  }
+
   private void pauseNode(NodeId node, Duration duration) {
     cluster.getSimulation().getNode(node).pause();
     cluster.runFor(duration);

@@ -160,6 +160,25 @@ public final class OutageRun implements AutoCloseable {
     return false;
   }
 
+  /** Returns whether a node is silent, and all others fail {@code /ready}. */
+  private boolean areSurvivorsUnready(long nowNanos) throws InterruptedException {
+    List<ClusterFile.Node> survivors =
+        probedNodes.stream()
+            .filter(
+                node ->
+                    nowNanos - livenessCheck.getLastAnswerNanos(node)
+                        <= SILENCE_THRESHOLD.toNanos())
+            .toList();
+    if (survivors.size() == probedNodes.size()) {
+      return false;
+    }
+    if (survivors.stream().allMatch(OutageRun::reportsUnready)) {
+      return true;
+    }
+    Thread.sleep(PROBE_INTERVAL);
+    return false;
+  }
+
   /** A server without that endpoint, such as PostgreSQL, is judged by its answers alone. */
   private static boolean reportsUnready(ClusterFile.Node node) {
     try {
@@ -184,7 +203,8 @@ public final class OutageRun implements AutoCloseable {
         updateFailedNodes(nowNanos);
         boolean inService = routing.getFailedSiteIndex() == SiteRouting.NO_SITE;
         if (nowNanos - lastSuccessNanos > READ_FAILURE_THRESHOLD.toNanos()
-            || nowNanos - livenessCheck.getLastAnswerNanos() > SILENCE_THRESHOLD.toNanos()) {
+            || nowNanos - livenessCheck.getLastAnswerNanos() > SILENCE_THRESHOLD.toNanos()
+            || (inService && areSurvivorsUnready(nowNanos))) {
           lastFailureNanos = nowNanos;
           if (inService) {
             if (injector == null) {

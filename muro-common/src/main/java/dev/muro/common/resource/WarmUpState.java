@@ -54,6 +54,7 @@ public final class WarmUpState {
 
   private volatile Phase phase = Phase.WARM;
   private volatile boolean limitsSessions;
+  private volatile boolean isCopyLost;
 
   /** False for a node that skips its warm-up, which is never cold. */
   private volatile boolean isEnabled;
@@ -122,6 +123,15 @@ public final class WarmUpState {
         phase = isBehind ? Phase.CATCHING_UP : Phase.LOADING;
       }
     }
+  }
+
+  /** Returns whether the node's site lacks a warm copy of the group whose peak it has served. */
+  public boolean isCopyLost() {
+    return isCopyLost;
+  }
+
+  public void setCopyLost(boolean isLost) {
+    isCopyLost = isLost;
   }
 
   public Phase getPhase() {

@@ -123,6 +123,10 @@ public final class HttpEndpoints implements AutoCloseable {
     } else if (statusService.isDraining()) {
       return HttpResponse.ofText(
           HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
+    } else if (warmUp.isCopyLost()) {
+      return HttpResponse.ofText(
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "this site has lost its copy of a busy group; use the standby site\n");
     } else if (warmUp.isCold()) {
       return HttpResponse.ofText(
           HttpURLConnection.HTTP_UNAVAILABLE,

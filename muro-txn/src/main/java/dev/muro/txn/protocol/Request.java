@@ -429,7 +429,7 @@ public sealed interface Request {
   record ReclaimLocks(TransactionId holder) implements Request {}
 
   /** A busy group's leader or standby tells another node of its site what a mirror should cache. */
-  record LoadStandbyMirror(CacheLoadRequest load) implements Request {}
+  record LoadStandbyMirror(CacheLoadRequest load, boolean isSourceCold) implements Request {}
 
   /**
    * Asks a lease holder to guard the keys of {@code reads}, after it has served {@code released}.

@@ -51,7 +51,9 @@ final class LeaderHandback {
       reports.forgetPredecessor(group.getGroupId());
     }
     predecessor =
-        group.replica().isLeader() ? reports.findLostPredecessor(group.getGroupId()) : null;
+        group.replica().isLeader()
+            ? reports.findLostPredecessor(group.replica().getDescriptor())
+            : null;
     commitCount = 0;
     predecessorSiteCommitCount = 0;
     previousTickIndex = group.replica().getAppliedIndex();

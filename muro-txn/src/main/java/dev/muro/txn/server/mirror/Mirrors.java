@@ -5,7 +5,7 @@ import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
 import dev.muro.storage.Store;
 import dev.muro.txn.api.CachePolicy;
-import dev.muro.txn.protocol.CacheLoadRequest;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.read.DirectReads;
@@ -43,11 +43,13 @@ public final class Mirrors {
   private final DirectReads permits;
   private final Map<GroupId, LongAdder> callCounts = new ConcurrentSkipListMap<>();
   private final Map<GroupId, Subscription> subscriptions = new LinkedHashMap<>();
+  private final LostSources lostSources;
   private long lastMirrorId;
 
   private static final class Subscription {
     final Mirror mirror;
     long reviewNanos;
+    long unreviewedRoundCount;
 
     /** Until then, the mirror needs no leader in this site. */
     long standbyEndNanos = Long.MIN_VALUE;
@@ -70,6 +72,7 @@ public final class Mirrors {
     this.policy = policy;
     this.store = store;
     this.permits = permits;
+    lostSources = new LostSources(node);
     lastMirrorId = node.getIncarnation();
   }
 
@@ -79,8 +82,11 @@ public final class Mirrors {
   }
 
   /** Loads a mirror of the replica at {@code source} before this node's clients need it. */
-  public void loadForStandby(NodeId source, CacheLoadRequest request) {
-    GroupRoute route = node.getLayout().locateKey(request.key());
+  public void loadForStandby(NodeId source, Request.LoadStandbyMirror request) {
+    GroupRoute route = node.getLayout().locateKey(request.load().key());
+    if (request.isSourceCold()) {
+      lostSources.recordColdSource(route.getGroupId());
+    }
     NodeId holder = SiteReads.findHolderInSite(node, route);
     node.getControls().warmUp().recordPeakElsewhere();
     // The reads of a warm node's own clients start the mirror of a leader.
@@ -98,7 +104,7 @@ public final class Mirrors {
       // Its savings so far say nothing about those after a failover.
       subscription.reviewNanos = node.getMonotonicNanos() + REVIEW_INTERVAL_NANOS;
       var _ = subscription.mirror.takeSavingRatio();
-      permits.getCacheLoads().raiseStandbyWeight(subscription.mirror, request);
+      permits.getCacheLoads().raiseStandbyWeight(subscription.mirror, request.load());
     }
   }
 
@@ -125,17 +131,22 @@ public final class Mirrors {
     long nowNanos = node.getMonotonicNanos();
     subscriptions.forEach(
         (groupId, subscription) -> {
+          long roundCount = subscription.mirror.takeRoundCount();
+          subscription.unreviewedRoundCount += roundCount;
+          lostSources.recordRounds(groupId, roundCount);
           if (!hasValidSource(groupId, subscription)) {
             subscription.mirror.close();
           }
         });
+    lostSources.runTick(permits.getCacheLoads().isLoading());
     for (Subscription subscription : subscriptions.values()) {
       if (nowNanos >= subscription.reviewNanos && !subscription.mirror.isClosed()) {
         subscription.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
         double roundsPerTick =
-            (double) subscription.mirror.takeRoundCount()
+            (double) subscription.unreviewedRoundCount
                 * Timeouts.TICK_NANOS
                 / REVIEW_INTERVAL_NANOS;
+        subscription.unreviewedRoundCount = 0;
         if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
           subscription.mirror.close();
           subscription.retryNanos = subscription.reviewNanos;

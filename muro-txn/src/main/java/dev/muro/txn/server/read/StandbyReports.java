@@ -4,7 +4,9 @@ import dev.muro.common.Bytes;
 import dev.muro.common.ClusterFeature;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.StandbyRule;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.protocol.CacheLoadRequest;
@@ -43,7 +45,7 @@ public final class StandbyReports {
    *
    * @param wasLost whether it has been unreachable since
    */
-  private record Predecessor(NodeId node, long expiryNanos, boolean wasLost) {}
+  private record Predecessor(NodeId node, SiteId site, long expiryNanos, boolean wasLost) {}
 
   private final NodeServices node;
   private final Map<GroupId, Predecessor> predecessors = new HashMap<>();
@@ -81,11 +83,16 @@ public final class StandbyReports {
     NodeId standby = StandbyRule.chooseStandby(roundTripNanos);
     Predecessor predecessor = predecessors.get(route.getGroupId());
     for (NodeId voter : roundTripNanos.keySet()) {
-      if (voter.equals(standby) || (predecessor != null && voter.equals(predecessor.node()))) {
+      if (voter.equals(standby) || (predecessor != null && isInSiteOf(predecessor, voter))) {
         node.sendNotification(voter, new Request.LoadStandbyCache(load));
       }
     }
     notifyNeighbors(load);
+  }
+
+  /** A repair replaces a lost node's copy in the same site. */
+  private boolean isInSiteOf(Predecessor predecessor, NodeId voter) {
+    return node.getSiteOf(voter).equals(predecessor.site());
   }
 
   /** Handles the report {@code load} that {@code leader} has sent to this follower. */
@@ -93,7 +100,8 @@ public final class StandbyReports {
     if (load.isPeak()) {
       predecessors.put(
           node.getLayout().locateKey(load.key()).getGroupId(),
-          new Predecessor(leader, node.getMonotonicNanos() + PREDECESSOR_NANOS, false));
+          new Predecessor(
+              leader, node.getSiteOf(leader), node.getMonotonicNanos() + PREDECESSOR_NANOS, false));
       node.getControls().warmUp().recordPeakElsewhere();
       notifyNeighbors(load);
     }
@@ -101,11 +109,12 @@ public final class StandbyReports {
 
   private void notifyNeighbors(CacheLoadRequest load) {
     if (load.isPeak()) {
+      Request request = new Request.LoadStandbyMirror(load, node.getControls().warmUp().isCold());
       node.listNodes().stream()
           .filter(other -> node.isInSameSite(other) && !other.equals(node.getSelf()))
           .filter(node::isReachable)
           .limit(MirrorFeeds.MAX_FEED_COUNT)
-          .forEach(other -> node.sendNotification(other, new Request.LoadStandbyMirror(load)));
+          .forEach(other -> node.sendNotification(other, request));
     }
   }
 
@@ -115,13 +124,22 @@ public final class StandbyReports {
         (_, each) ->
             node.isReachable(each.node())
                 ? each
-                : new Predecessor(each.node(), each.expiryNanos(), true));
+                : new Predecessor(each.node(), each.site(), each.expiryNanos(), true));
   }
 
-  /** Returns the node that has failed or restarted while it led a peak of the group, or null. */
-  public @Nullable NodeId findLostPredecessor(GroupId groupId) {
-    Predecessor predecessor = predecessors.get(groupId);
-    return predecessor != null && predecessor.wasLost() ? predecessor.node() : null;
+  /**
+   * Returns the voter at the site of a node that has failed or restarted while it led a peak of
+   * {@code group}, or null.
+   */
+  public @Nullable NodeId findLostPredecessor(GroupDescriptor group) {
+    Predecessor predecessor = predecessors.get(group.groupId());
+    if (predecessor == null || !predecessor.wasLost() || isInSiteOf(predecessor, node.getSelf())) {
+      return null;
+    }
+    return group.voters().stream()
+        .filter(voter -> isInSiteOf(predecessor, voter))
+        .findFirst()
+        .orElse(null);
   }
 
   public void forgetPredecessor(GroupId groupId) {
