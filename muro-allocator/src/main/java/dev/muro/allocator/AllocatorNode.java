@@ -171,7 +171,7 @@ public final class AllocatorNode {
                 .toList(),
             access == null ? List.of() : statementReporter.drainCounts(access.statements()),
             groups,
-            sendsMeasurements ? resources : resources.withFileSystem(null),
+            sendsMeasurements ? resources : resources.removeAddedFields(),
             roundTrips.hashCode()));
     boolean leadsSystemGroup =
         groups.stream().anyMatch(group -> group.groupId().equals(GroupDescriptor.SYSTEM_GROUP));

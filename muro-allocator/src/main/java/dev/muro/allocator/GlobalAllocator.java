@@ -176,10 +176,11 @@ final class GlobalAllocator {
 
   void addReport(SiteId origin, SiteReport report) {
     double nowSeconds = getNowSeconds();
-    window.add(
-        origin,
-        hintMisses.filterSamples(origin, report.samples(), listHintedKeySpaces(), nowSeconds),
-        nowSeconds);
+    boolean hasRateChanged =
+        window.add(
+            origin,
+            hintMisses.filterSamples(origin, report.samples(), listHintedKeySpaces(), nowSeconds),
+            nowSeconds);
     LoadProfile profile = report.profile();
     if (profile != null) {
       window.setProfile(
@@ -196,6 +197,16 @@ final class GlobalAllocator {
       if (group.sizeSamples() != null) {
         sizeSamples.put(group.groupId(), group.sizeSamples());
       }
+    }
+    AllocationSearch loadedSearch = search;
+    if (hasRateChanged
+        && followsSpikes
+        && !searching
+        && loadedSearch != null
+        && executor.isReady()) {
+      // The clients of a spike wait for every part of a second.
+      describeCluster()
+          .ifPresent(cluster -> runRound(loadedSearch, cluster, window.getWorkload(nowSeconds)));
     }
   }
 

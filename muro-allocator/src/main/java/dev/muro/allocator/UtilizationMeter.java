@@ -25,13 +25,7 @@ final class UtilizationMeter {
     requestUtilization =
         addSample(
             requestUtilization, Math.max(measured.requestUtilization() * demandFactor, queueing));
-    return new NodeResources(
-        measured.coreCount(),
-        measured.freeDiskBytes(),
-        utilization,
-        requestUtilization,
-        measured.isDegraded(),
-        measured.fileSystem());
+    return measured.withUtilization(utilization, requestUtilization);
   }
 
   private static double addSample(double average, double sample) {

@@ -6,6 +6,7 @@ import dev.muro.bench.cluster.ClusterOptions;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LatencyPlot;
 import dev.muro.bench.report.MeasuredObjective;
+import dev.muro.bench.sharing.SharingCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,13 +18,23 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** {@code muro bench}. */
 @Command(
     name = "bench",
     description = "Loads a bank, runs teller traffic and audits, and checks every answer.",
     sortOptions = false,
+    subcommands = {
+      SharingCommand.PayeeCheck.class,
+      SharingCommand.CardSwitch.class,
+      SharingCommand.RotatingSpikes.class,
+      SharingCommand.ColumnUpdate.class
+    },
+    commandListHeading = "%nScenarios with their own tables and options:%n",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
       "0:Every answer was right.",
@@ -66,6 +77,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Show this help.")
   boolean helpRequested;
 
+  @Spec private @Nullable CommandSpec spec;
+
   private final Function<Path, LocalAccess> localAccess;
 
   /** Creates the command with {@code localAccess}, which is applied to {@code --dir}. */
@@ -80,6 +93,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    // The parameter is optional only so that a subcommand can take its place.
+    if (spec != null && !spec.commandLine().getParseResult().hasMatchedPositional(0)) {
+      throw new ParameterException(spec.commandLine(), "Missing required parameter: 'SCENARIO'");
+    }
     try {
       if ((mergesRecords ? 1 : 0) + (options.siteName == null ? 0 : 1)
           != (recordDirectory == null ? 0 : 1)) {

@@ -46,7 +46,11 @@ public final class BenchOptions implements Cloneable {
 
   private static final int MIN_SITE_GENERATOR_CORES_FOR_PROBE = 4;
 
-  @Parameters(index = "0", paramLabel = "SCENARIO", description = "${COMPLETION-CANDIDATES}.")
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "SCENARIO",
+      description = "${COMPLETION-CANDIDATES}.")
   public Scenario scenario = Scenario.PAYDAY;
 
   @Option(names = "--profile", description = "${COMPLETION-CANDIDATES}. Default: demo.")

@@ -112,7 +112,12 @@ public record DataServices(
                 replicas.getAdmin(),
                 moves,
                 catalog::getCatalog,
-                () -> resources.get().withDegradation(replicas.getHealth().isDegraded()),
+                () ->
+                    resources
+                        .get()
+                        .withHealth(
+                            replicas.getHealth().isDegraded(),
+                            environment.controls().warmUp().isCold()),
                 rewrites,
                 transactions.getClient()));
     return new DataServices(

@@ -54,12 +54,12 @@ final class ResourceMeter {
     double coreNanos = (double) Math.max(1, nowNanos - lastNanos) * coreCount;
     NodeResources resources =
         new NodeResources(
-            coreCount,
-            storeDirectory.toFile().getUsableSpace(),
-            (cpuNanos - lastCpuNanos) / coreNanos,
-            (threadCpuNanos - lastThreadCpuNanos) / coreNanos,
-            false,
-            fileSystem);
+                coreCount,
+                storeDirectory.toFile().getUsableSpace(),
+                (cpuNanos - lastCpuNanos) / coreNanos,
+                (threadCpuNanos - lastThreadCpuNanos) / coreNanos,
+                false)
+            .withFileSystem(fileSystem);
     lastNanos = nowNanos;
     lastCpuNanos = cpuNanos;
     lastThreadCpuNanos = threadCpuNanos;

@@ -198,6 +198,7 @@ public final class DesignSearch {
                             table,
                             uses,
                             new PartPlacements(input, table, uses, clustering.getSharedFraction()),
+                            new ColumnWriters(input, table, uses),
                             queryCopies)
                         .findBest())
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))

@@ -63,6 +63,7 @@ final class FragmentationSearch {
   private final Objective objective;
   private final RowCosts costs;
   private final PartPlacements placements;
+  private final ColumnWriters writers;
   private final QueryCopies queryCopies;
 
   FragmentationSearch(
@@ -72,7 +73,9 @@ final class FragmentationSearch {
       TableDescriptor table,
       List<TableUse> uses,
       PartPlacements placements,
+      ColumnWriters writers,
       QueryCopies queryCopies) {
+    this.writers = writers;
     this.queryCopies = queryCopies;
     this.placements = placements;
     this.environment = environment;
@@ -132,7 +135,9 @@ final class FragmentationSearch {
         presentScore
             - computeShortScore(changed.layout())
             - queryCopies.computeBestScore(queries, catalog, layout)
-            + placements.computeGain(changed.layout());
+            + placements.computeGain(changed.layout())
+            + writers.computeGain(changed.layout())
+            - writers.computeGain(table.layout());
     // A first cut leaves the last group of the oldest slice in its key space.
     List<List<Integer>> groups = changed.layout().columnGroups();
     boolean isRegrouped =
@@ -152,8 +157,8 @@ final class FragmentationSearch {
   }
 
   /**
-   * Returns the present groups, a single one, and the updated, the unused or the least used wide
-   * columns apart.
+   * Returns the present groups, a single one, one for each site that updates columns, and the
+   * updated, the unused or the least used wide columns apart.
    */
   private List<List<List<Integer>>> listColumnGroupings() {
     List<List<List<Integer>>> groupings = new ArrayList<>();
@@ -166,6 +171,7 @@ final class FragmentationSearch {
         && (placements.isShared() || queryCopies.mayCopyWithout(table.id(), updated))) {
       groupings.add(List.of(updated));
     }
+    writers.findGrouping().ifPresent(groupings::add);
     List<Integer> coldestFirst =
         IntStream.range(0, columnBytes.length)
             .filter(

@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
+import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.common.GroupId;
 import dev.muro.common.SiteId;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A group with the sampled accesses to its spans, oldest first. */
@@ -131,14 +133,30 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
         .anyMatch(observation -> observation.origin().equals(origin));
   }
 
-  /** Returns the group with only its newest accesses: as few as are significant. */
-  GroupWorkload selectRecent(double nowSeconds, double windowSeconds) {
-    return selectRecent(nowSeconds, windowSeconds, MIN_RECENT_SECONDS);
+  /**
+   * Returns the group with only the accesses in each site's newest report, if they are significant.
+   * Where sites compete, the next spike is expected, so one report is evidence enough.
+   */
+  Optional<GroupWorkload> selectNewest(
+      Map<SiteId, Double> newestReportSeconds, RoundContext.Times times) {
+    double factor = times.windowSeconds() / SampleWindow.REPORT_INTERVAL_SECONDS;
+    GroupWorkload newest =
+        of(
+            state,
+            observations.stream()
+                .filter(
+                    observation ->
+                        times.nowSeconds() - observation.receivedAtSeconds() < MIN_RECENT_SECONDS
+                            && observation.receivedAtSeconds()
+                                >= newestReportSeconds.getOrDefault(observation.origin(), 0.0))
+                .map(observation -> observation.multiplyRate(factor))
+                .toList());
+    return Optional.of(newest).filter(_ -> newest.traffic().isSignificant());
   }
 
-  /** The same with at least the accesses of the last {@code minSeconds}. */
-  GroupWorkload selectRecent(double nowSeconds, double windowSeconds, double minSeconds) {
-    double seconds = minSeconds;
+  /** Returns the group with only its newest accesses: as few as are significant. */
+  GroupWorkload selectRecent(double nowSeconds, double windowSeconds) {
+    double seconds = MIN_RECENT_SECONDS;
     Set<Integer> samples = new HashSet<>();
     int start = observations.size();
     for (; start > 0; start--) {

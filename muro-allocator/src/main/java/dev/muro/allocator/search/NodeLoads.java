@@ -466,6 +466,11 @@ final class NodeLoads {
     return requestsByOrigin.getOrDefault(site, 0.0) >= MIN_CLIENT_REQUESTS_PER_SECOND;
   }
 
+  /** Returns whether {@code group} has enough requests to saturate a slow node. */
+  boolean hasClients(GroupState group) {
+    return getWorkload(group).traffic().getRequestsPerSecond() >= MIN_CLIENT_REQUESTS_PER_SECOND;
+  }
+
   private double sumRequests() {
     return requestsByOrigin.values().stream().mapToDouble(Double::doubleValue).sum();
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     queries, moves and cache loads
  * @param isDegraded whether the node refuses to lead, for a slow disk or a lack of CPU time
  * @param fileSystem that of its store; null until an upgrade is finalized
+ * @param isCold whether it is still compiling or loading its caches after a start; false until then
  */
 public record NodeResources(
     int coreCount,
@@ -19,7 +20,8 @@ public record NodeResources(
     double utilization,
     double requestUtilization,
     boolean isDegraded,
-    @AddedField @Nullable FileSystem fileSystem) {
+    @AddedField @Nullable FileSystem fileSystem,
+    @AddedField boolean isCold) {
   /** A file system, whose {@code id} is the same for all nodes that share it. */
   public record FileSystem(long id, long totalBytes) {}
 
@@ -38,7 +40,7 @@ public record NodeResources(
       double utilization,
       double requestUtilization,
       boolean isDegraded) {
-    this(coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, null);
+    this(coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, null, false);
   }
 
   /** Creates the resources of a healthy node. */
@@ -46,16 +48,33 @@ public record NodeResources(
     this(coreCount, freeDiskBytes, utilization, utilization, false);
   }
 
-  /** Returns these resources with {@code isDegraded} set to {@code value}. */
-  public NodeResources withDegradation(boolean value) {
+  /** Returns these resources with that state of the node. */
+  public NodeResources withHealth(boolean newIsDegraded, boolean newIsCold) {
     return new NodeResources(
-        coreCount, freeDiskBytes, utilization, requestUtilization, value, fileSystem);
+        coreCount,
+        freeDiskBytes,
+        utilization,
+        requestUtilization,
+        newIsDegraded,
+        fileSystem,
+        newIsCold);
+  }
+
+  /** Returns these resources with those utilizations. */
+  public NodeResources withUtilization(double total, double ofRequests) {
+    return new NodeResources(
+        coreCount, freeDiskBytes, total, ofRequests, isDegraded, fileSystem, isCold);
+  }
+
+  /** Returns the part that nodes of protocol version 9 can read. */
+  public NodeResources removeAddedFields() {
+    return new NodeResources(coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded);
   }
 
   /** Returns these resources with {@code fileSystem} set to {@code value}. */
   public NodeResources withFileSystem(@Nullable FileSystem value) {
     return new NodeResources(
-        coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, value);
+        coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, value, isCold);
   }
 
   /** Returns whether the node would give a leadership away again, also for a full disk. */

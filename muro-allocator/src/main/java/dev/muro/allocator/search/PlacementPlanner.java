@@ -16,8 +16,6 @@ import java.util.stream.Stream;
 
 /** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
 final class PlacementPlanner {
-  /** Where sites compete, the next spike is expected, so two reports of each are enough. */
-  private static final double COMPETING_RECENT_SECONDS = 2;
 
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
@@ -71,7 +69,8 @@ final class PlacementPlanner {
             competes
                 ? options
                     .getGroup()
-                    .selectRecent(nowSeconds, round.times.windowSeconds(), COMPETING_RECENT_SECONDS)
+                    .selectNewest(round.newestReportSeconds, round.times)
+                    .orElse(recent)
                 : recent)
         || isInLull(recent)
         || followClients(recent)

@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
+import dev.muro.cost.PlacementCosts;
 import dev.muro.cost.RowCosts;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,11 @@ import java.util.Map;
  */
 public final class PlacementScorer {
   private final PlacementSearch search;
+  private final PlacementCosts costs;
 
   /** Creates a scorer for parts of the table of {@code keySpaceId}, whose constraint they obey. */
   public PlacementScorer(ClusterState cluster, int keySpaceId) {
+    this.costs = new PlacementCosts(cluster.costModel());
     this.search =
         new PlacementSearch(cluster, cluster.families().getConstraint(keySpaceId), Margins.DEFAULT);
   }
@@ -50,5 +53,26 @@ public final class PlacementScorer {
     return search.computePrice(search.estimateWorkload(with, demand))
         - search.computePrice(search.estimateWorkload(without, demand))
         + search.computeAmortizedPrice(without, with, sizeBytes);
+  }
+
+  /** Returns the score of one round trip with a row between those sites. */
+  public double computeRoundTripScore(SiteId origin, SiteId destination) {
+    return search.computeScore(
+        costs
+            .model()
+            .estimateRoundTrip(origin, destination, 0, RowCosts.ENTRY_BYTES));
+  }
+
+  /** Returns by how much one commit from {@code origin} scores less if its site leads instead. */
+  public double computeLocalCommitGain(SiteId origin, Placement current) {
+    return search
+        .findNearestPlacement(origin)
+        .filter(_ -> !origin.equals(current.leader()))
+        .map(
+            local ->
+                search.computeScore(costs.estimateCommit(origin, current, RowCosts.ENTRY_BYTES))
+                    - search.computeScore(
+                        costs.estimateCommit(origin, local, RowCosts.ENTRY_BYTES)))
+        .orElse(0.0);
   }
 }

@@ -4,6 +4,7 @@ import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -39,6 +40,9 @@ final class RoundContext {
   /** Whether a leader follows spikes, so that its clients wait for the next round. */
   boolean hasCompetingSites;
 
+  /** When the newest report of each site arrived. */
+  final Map<SiteId, Double> newestReportSeconds = new HashMap<>();
+
   private final Margins margins;
   private final Set<SiteId> profiledSites;
   private final Map<PlacementConstraint, PlacementSearch> searches = new HashMap<>();
@@ -57,6 +61,9 @@ final class RoundContext {
     this.times = times;
     this.margins = margins;
     this.profiledSites = workload.profiles().keySet();
+    workload
+        .batches()
+        .forEach(batch -> newestReportSeconds.put(batch.origin(), batch.receivedAtSeconds()));
     List<GroupWorkload> sampled = GroupWorkload.attributeWorkload(cluster, workload);
     this.groups = histories.sparseSamples.addEarlierSamples(sampled, times);
     histories.cpuCurves.addRound(
@@ -174,14 +181,16 @@ final class RoundContext {
   }
 
   /**
-   * Decides on {@code target}, unless its new leader is degraded or too many copies are running.
+   * Decides on {@code target}, unless its new leader is degraded or cold, or too many copies are
+   * running.
    */
   boolean reassignGroup(
       GroupState group, Assignment target, Decision.Kind kind, String reason, double gain) {
     boolean isRefused =
         kind != Decision.Kind.REPAIR
             && !target.leader().equals(group.assignment().leader())
-            && cluster.getResources(target.leader()).refusesToLead();
+            && (cluster.getResources(target.leader()).refusesToLead()
+                || isTooCold(target.leader(), group));
     if (isRefused || !copyLimits.tryReserve(group, target)) {
       return false;
     }
@@ -190,6 +199,17 @@ final class RoundContext {
     disks.recordMove(group, target);
     addDecision(group, new Decision(group.id(), kind, new Action.Reassign(target), reason, gain));
     return true;
+  }
+
+  /**
+   * Returns whether the present leader serves a busy {@code group} better than a cold node would.
+   */
+  private boolean isTooCold(NodeId node, GroupState group) {
+    NodeResources present = cluster.getResources(group.assignment().leader());
+    return cluster.getResources(node).isCold()
+        && !present.isCold()
+        && !present.isSaturatedByRequests()
+        && loads.hasClients(group);
   }
 
   /** As {@link #reassignGroup}, on the nodes that suit {@code target} best. */

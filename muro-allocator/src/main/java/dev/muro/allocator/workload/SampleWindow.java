@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The global allocator's sliding window of samples. It is short under heavy traffic, so that a
@@ -29,6 +30,7 @@ public final class SampleWindow {
   private final Deque<Workload.Batch> batches = new ArrayDeque<>();
   private final Deque<Workload.Batch> bulkBatches = new ArrayDeque<>();
   private final Map<SiteId, LoadProfile> profiles = new HashMap<>();
+  private final Map<SiteId, Double> lastOperationCounts = new HashMap<>();
   private int sampleCount;
 
   /**
@@ -39,11 +41,15 @@ public final class SampleWindow {
     return Math.max(MIN_SITE_SAMPLES_PER_REPORT, CLUSTER_SAMPLES_PER_REPORT / siteCount);
   }
 
-  /** Adds one report's {@code samples}. */
-  public void add(SiteId origin, List<OperationSample> samples, double nowSeconds) {
+  /** Adds one report's {@code samples}, and returns whether its site's rate has clearly changed. */
+  public boolean add(SiteId origin, List<OperationSample> samples, double nowSeconds) {
     List<OperationSample> requests =
         samples.stream().filter(sample -> !sample.isBulkWrite()).toList();
-    if (!requests.isEmpty()) {
+    double operationCount = requests.stream().mapToDouble(OperationSample::weight).sum();
+    double previousCount =
+        Objects.requireNonNullElse(lastOperationCounts.put(origin, operationCount), 0.0);
+    // An empty batch marks the end of a site's requests.
+    if (!requests.isEmpty() || previousCount > 0) {
       batches.addLast(new Workload.Batch(origin, nowSeconds, requests));
       sampleCount += requests.size();
     }
@@ -58,6 +64,8 @@ public final class SampleWindow {
                   .toList()));
     }
     evictBatches(nowSeconds);
+    // Three standard deviations of the difference of two Poisson counts.
+    return Math.abs(operationCount - previousCount) > 3 * Math.sqrt(operationCount + previousCount);
   }
 
   /** Replaces the profile of {@code origin}. */

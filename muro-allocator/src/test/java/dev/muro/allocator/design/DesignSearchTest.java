@@ -194,6 +194,34 @@ class DesignSearchTest {
   }
 
   @Test
+  void columnGetsAGroupForTheSiteThatAloneUpdatesIt() {
+    documentBytes = 10;
+    sampledKind = KeyAccess.Kind.WRITE;
+    addStatement(new SiteId(0), "UPDATE devices SET manual = 'x' WHERE id = 5", false, 500);
+    addStatement(new SiteId(3), "UPDATE devices SET depot = depot + 1 WHERE id = 5", false, 100);
+    addStatement(new SiteId(4), UPDATE, false, 100);
+
+    List<LayoutChange> changes = runRounds(10);
+    assertThat(changes)
+        .containsExactly(
+            new LayoutChange.Fragment(
+                "devices", List.of(List.of(1), List.of(2)), TableLayout.UNSLICED, List.of()));
+
+    catalog = catalog.applyLayoutChange(changes.getFirst());
+    assertThat(runRounds(200)).isEmpty();
+  }
+
+  @Test
+  void columnStaysWithTheRowIfItsHomeSiteReadsItMoreOften() {
+    documentBytes = 10;
+    sampledKind = KeyAccess.Kind.WRITE;
+    addStatement(new SiteId(0), "SELECT reading, depot FROM devices WHERE id = 5", false, 500);
+    addStatement(new SiteId(4), UPDATE, false, 100);
+
+    assertThat(runRounds(10)).isEmpty();
+  }
+
+  @Test
   void counterIsCutOffOnlyForTheCopyThatItAllowsAtTheQuerySite() {
     documentBytes = 200;
     deviceCount = 1_000_000;

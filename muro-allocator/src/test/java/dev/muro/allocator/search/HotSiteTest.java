@@ -133,6 +133,24 @@ class HotSiteTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void coldNodeGetsABusyLeaderOnlyOnceItIsWarm() {
+    convergeUnderEvenLoad();
+    int site = findNearestSite(3);
+    cluster
+        .topology
+        .getNodesOf(new SiteId(site))
+        .forEach(
+            node -> cluster.resources.put(node, NodeResources.DEFAULT.withHealth(false, true)));
+
+    cluster.run(30, createShiftedLoad(3, site));
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+
+    cluster.setUtilization(site, 0);
+    cluster.run(10, createShiftedLoad(3, site));
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(site));
+  }
+
+  @Test
   void successorKeepsLoadedRegionsWhole() {
     loadThroughTheSites();
     cluster.setRegionBytes(3_200_000_000L);

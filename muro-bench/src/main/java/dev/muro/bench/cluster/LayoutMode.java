@@ -53,7 +53,7 @@ public enum LayoutMode {
                   site * keysPerSite,
                   (site + 1) * keysPerSite,
                   names.get(site),
-                  formatNearestSites(cluster, site)));
+                  formatSiteNames(cluster, listNearestSites(cluster, site))));
     }
     String allSites = String.join(",", names);
     executeCall(
@@ -62,12 +62,19 @@ public enum LayoutMode {
             .formatted(referenceTable, names.getFirst(), allSites, allSites));
   }
 
-  private static String formatNearestSites(ClusterFile cluster, int home) {
+  /** Returns the indexes of the site {@code home} and its two nearest sites. */
+  public static List<Integer> listNearestSites(ClusterFile cluster, int home) {
     return IntStream.range(0, cluster.sites().size())
         .boxed()
         .sorted(
             Comparator.comparingInt(site -> site == home ? -1 : cluster.getRttMillis(home, site)))
         .limit(COPY_COUNT)
+        .toList();
+  }
+
+  /** Returns the names of {@code siteIndexes} as the procedures take them. */
+  public static String formatSiteNames(ClusterFile cluster, List<Integer> siteIndexes) {
+    return siteIndexes.stream()
         .map(site -> cluster.sites().get(site).name())
         .collect(Collectors.joining(","));
   }

@@ -163,6 +163,11 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
 
   private final class NoWaitReader implements LockingReader {
     @Override
+    public boolean locksExplicitly(boolean isExclusive) {
+      return true;
+    }
+
+    @Override
     public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
       return read(requests, false, ReadMode.NO_WAIT, FieldLock.WHOLE);
     }

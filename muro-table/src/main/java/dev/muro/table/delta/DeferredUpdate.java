@@ -2,6 +2,8 @@ package dev.muro.table.delta;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
+import dev.muro.catalog.FixedSizeGroups;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
@@ -54,6 +56,10 @@ public final class DeferredUpdate {
 
   private final Catalog catalog;
   private final TableDescriptor table;
+
+  /** That of the column group which has all columns that the update uses. */
+  private final int keySpaceId;
+
   private final Evaluator[] keyValues;
   private final List<Integer> keyColumns;
   private final Evaluator[] arguments;
@@ -82,12 +88,14 @@ public final class DeferredUpdate {
   private DeferredUpdate(
       Catalog catalog,
       TableDescriptor table,
+      int keySpaceId,
       Map<Integer, Expression> key,
       Map<Integer, Expression> assignments,
       List<Expression> arguments,
       RowProgram program) {
     this.catalog = catalog;
     this.table = table;
+    this.keySpaceId = keySpaceId;
     this.keyColumns = List.copyOf(key.keySet());
     this.keyValues = ExpressionCompiler.compileAll(keyColumns.stream().map(key::get).toList());
     this.arguments = ExpressionCompiler.compileAll(arguments);
@@ -142,8 +150,12 @@ public final class DeferredUpdate {
                 check -> check.isNotValid() || isAffected(check.condition(), assignments.keySet()))
             .toList();
     checks.forEach(check -> check.listColumns().forEach(usedColumns::set));
+    OptionalInt keySpaceId =
+        table.isUpdatableInPlace(usedColumns)
+            ? OptionalInt.of(table.id())
+            : FixedSizeGroups.findKeySpace(table, usedColumns);
     if (changesKey
-        || !table.isUpdatableInPlace(usedColumns)
+        || keySpaceId.isEmpty()
         || !key.keySet().equals(Set.copyOf(table.primaryKey()))) {
       return null;
     }
@@ -169,7 +181,8 @@ public final class DeferredUpdate {
             && program.assignments().stream().allMatch(assignment -> isCheap(assignment.value()))
             && program.checks().stream().allMatch(DeferredUpdate::isCheap);
     return isCheap
-        ? new DeferredUpdate(catalog, table, key, assignments, arguments, program)
+        ? new DeferredUpdate(
+            catalog, table, keySpaceId.getAsInt(), key, assignments, arguments, program)
         : null;
   }
 
@@ -325,6 +338,9 @@ public final class DeferredUpdate {
     Bytes key = new KeyPredictor(catalog, hints).predictKey(table, keyRow);
     if (key == null || operation.length() > MAX_OPERATION_BYTES) {
       return null;
+    }
+    if (keySpaceId != table.id()) {
+      key = StorageKeys.createKey(keySpaceId, StorageKeys.getSuffix(key));
     }
     Bytes shadowKey =
         shadowDelta == null || amounts.entries().isEmpty()

@@ -1,17 +1,21 @@
 package dev.muro.table.read;
 
+import dev.muro.catalog.FixedSizeGroups;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.FieldLock;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.LockingReader;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +59,34 @@ public record ColumnLocks(
       return locking.read(requests, forUpdate, ReadMode.DEFAULT, fields);
     }
     return forUpdate ? locking.readForUpdate(requests) : locking.read(requests);
+  }
+
+  /**
+   * Extends the explicit locks on the rows in {@code results} to the column groups that an update
+   * can write without locking group 0.
+   */
+  void lockFixedSizeGroups(
+      KvReader source, List<ReadResult> results, boolean forUpdate, TableScan scan) {
+    if (!(source instanceof LockingReader locking)
+        || !locking.locksExplicitly(forUpdate)
+        || (!forUpdate && sharedScope == SharedScope.KEY_SHARE)) {
+      return;
+    }
+    List<ReadRequest> requests = new ArrayList<>();
+    for (int keySpaceId : FixedSizeGroups.listKeySpaces(scan.table())) {
+      results.stream()
+          .flatMap(result -> result.rows().stream())
+          .map(KeyValue::key)
+          .filter(key -> StorageKeys.getKeySpaceId(key) == scan.table().id())
+          .forEach(
+              key ->
+                  requests.add(
+                      new ReadRequest.Get(
+                          StorageKeys.createKey(keySpaceId, StorageKeys.getSuffix(key)))));
+    }
+    if (!requests.isEmpty()) {
+      Futures.await(forUpdate ? locking.readForUpdate(requests) : locking.read(requests));
+    }
   }
 
   private FieldLock selectFields(TableScan scan) {

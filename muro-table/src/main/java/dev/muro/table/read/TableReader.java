@@ -358,6 +358,9 @@ public final class TableReader {
     }
     List<ReadResult> results =
         Futures.await(columnLocks.readRound(source, limited, forUpdate, scan));
+    if (scan != null) {
+      columnLocks.lockFixedSizeGroups(source, results, forUpdate, scan);
+    }
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).resumeSpan() != null
           && limited.get(index) instanceof ReadRequest.Get) {

@@ -30,6 +30,11 @@ public record ExplicitLockReader(LockingReader source, boolean sharesLocks)
   }
 
   @Override
+  public boolean locksExplicitly(boolean isExclusive) {
+    return isExclusive || sharesLocks;
+  }
+
+  @Override
   public List<Span> partitionScan(Span span) {
     return source.partitionScan(span);
   }

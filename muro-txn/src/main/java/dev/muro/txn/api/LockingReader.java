@@ -21,6 +21,11 @@ public interface LockingReader extends KvReader {
     return read(requests, isExclusive, mode);
   }
 
+  /** Returns whether such a read takes a lock that the client has asked for and relies on. */
+  default boolean locksExplicitly(boolean isExclusive) {
+    return false;
+  }
+
   /**
    * Returns a reader that passes its requests, and whether they are exclusive, to {@code source}.
    */
