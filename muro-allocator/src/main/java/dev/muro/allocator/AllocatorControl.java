@@ -117,6 +117,13 @@ public final class AllocatorControl {
         .thenApply(response -> ((ControlProtocol.CapacityPlanned) response).nodes());
   }
 
+  /** Returns how far the rate of each site with requests can rise, also after its loss. */
+  public CompletableFuture<List<CapacityPlan.Headroom>> listHeadrooms() {
+    topology.requireActive(ClusterFeature.ALLOCATOR_MEASUREMENTS);
+    return sendUntilAccepted(new ControlProtocol.ListHeadrooms())
+        .thenApply(response -> ((ControlProtocol.HeadroomsListed) response).headrooms());
+  }
+
   /**
    * Returns a warning if {@code peak} would saturate a node, also with its site lost. It is empty
    * too if the allocator cannot tell within a few seconds.

@@ -24,6 +24,8 @@ final class ControlProtocol {
 
   record PlanCapacity(CapacityPlan.Scenario scenario) implements Request {}
 
+  record ListHeadrooms() implements Request {}
+
   sealed interface Response {}
 
   /** The node is not the allocator, is not ready, or the group is moving. */
@@ -36,4 +38,6 @@ final class ControlProtocol {
   record MoveStarted(long moveId) implements Response {}
 
   record CapacityPlanned(List<CapacityPlan.NodeUtilization> nodes) implements Response {}
+
+  record HeadroomsListed(List<CapacityPlan.Headroom> headrooms) implements Response {}
 }

@@ -445,6 +445,13 @@ final class GlobalAllocator {
                 new ControlProtocol.CapacityPlanned(
                     CapacityPlan.predictUtilization(cluster, workload, curves, scenario)));
       }
+      case ControlProtocol.ListHeadrooms _ -> {
+        CpuCurves curves = cpuCurves;
+        yield startDryRun(
+            (cluster, workload) ->
+                new ControlProtocol.HeadroomsListed(
+                    CapacityPlan.listHeadrooms(cluster, workload, curves)));
+      }
       case ControlProtocol.CancelMove(long moveId) -> {
         executor.cancelMove(moveId).ifPresent(this::holdGroups);
         yield CompletableFuture.completedFuture(new ControlProtocol.Done());

@@ -18,6 +18,12 @@ public record CostModel(NetworkModel network, UnitCosts units) {
 
   private static final double CACHED_GROUP_COUNT = 250_000;
 
+  /** A key filter with this many times the keys of a hash table misses the cache as often. */
+  private static final double BLOOM_DENSITY_FACTOR = 4;
+
+  /** Measured with 3 million keys: 104 to 129 ns each in the tasks, and 121 ns at the gateway. */
+  private static final double KEY_COLLECTION_PROBES = 4;
+
   /** Returns a model of {@code network} with {@link UnitCosts#DEFAULT}. */
   public static CostModel of(NetworkModel network) {
     return new CostModel(network, UnitCosts.DEFAULT);
@@ -51,9 +57,25 @@ public record CostModel(NetworkModel network, UnitCosts units) {
     return Cost.ofCpu(valueCount * units.queries().codeValueSeconds());
   }
 
-  /** Prices adding {@code rowCount} keys to a key filter, or testing them against one. */
-  public Cost estimateKeyFiltering(double rowCount) {
-    return Cost.ofCpu(rowCount * units.hashRowSeconds() / 2);
+  /**
+   * Prices hashing {@code rowCount} keys, and testing them against a filter of {@code keyCount}.
+   */
+  public Cost estimateKeyFiltering(double rowCount, double keyCount) {
+    return Cost.ofCpu(
+        rowCount
+            * computeProbeFactor(keyCount / BLOOM_DENSITY_FACTOR)
+            * units.hashRowSeconds()
+            / 2);
+  }
+
+  /** Prices collecting, sorting and encoding {@code keyCount} distinct keys, or merging them. */
+  public Cost estimateKeyCollection(double keyCount) {
+    return Cost.ofCpu(keyCount * KEY_COLLECTION_PROBES * units.hashRowSeconds());
+  }
+
+  /** Beyond the processor's cache, a probe costs three times as much. */
+  private static double computeProbeFactor(double entryCount) {
+    return 1 + 2 * Math.clamp(entryCount / CACHED_GROUP_COUNT - 1, 0, 1);
   }
 
   /** Prices the control of one stage: its parallel tasks and the streams between sites. */
@@ -101,8 +123,7 @@ public record CostModel(NetworkModel network, UnitCosts units) {
   /** Prices a partial or final hash aggregation. */
   public Cost estimateAggregation(
       double inputRowCount, double groupCount, int keyCount, int callCount) {
-    // Beyond the processor's cache, a probe costs three times as much.
-    double probeFactor = 1 + 2 * Math.clamp(groupCount / CACHED_GROUP_COUNT - 1, 0, 1);
+    double probeFactor = computeProbeFactor(groupCount);
     double hashedRowCount = keyCount == 0 ? 0 : probeFactor * inputRowCount + 2 * groupCount;
     return Cost.ofCpu(hashedRowCount * units.hashRowSeconds())
         .then(estimateRowProcessing(inputRowCount * callCount));
@@ -122,6 +143,11 @@ public record CostModel(NetworkModel network, UnitCosts units) {
     return source.equals(destination)
         ? new Cost(cpuSeconds, 0, 0, 0, 0, seconds)
         : new Cost(cpuSeconds, 0, bytes, messageCount, 0, seconds);
+  }
+
+  /** Prices the time that one thread needs for sending {@code bytes}, which a transfer omits. */
+  public Cost estimateSending(double bytes) {
+    return Cost.ofDelay(bytes * units.byteSeconds() / 2);
   }
 
   /** Prices a request from {@code client} to {@code server} and its response. */

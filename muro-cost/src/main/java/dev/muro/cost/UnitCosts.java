@@ -42,4 +42,20 @@ public record UnitCosts(
           1e-3,
           500e6,
           QueryUnitCosts.DEFAULT);
+
+  /** Returns these costs with the CPU time of seeks, commits and messages times {@code factor}. */
+  public UnitCosts scaleRequestCosts(double factor) {
+    return new UnitCosts(
+        factor * seekSeconds,
+        scanRowSeconds,
+        processRowSeconds,
+        hashRowSeconds,
+        compareSeconds,
+        factor * applyWriteSeconds,
+        factor * messageSeconds,
+        byteSeconds,
+        fsyncSeconds,
+        diskBytesPerSecond,
+        queries);
+  }
 }

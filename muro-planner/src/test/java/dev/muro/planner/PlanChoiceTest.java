@@ -22,6 +22,7 @@ import dev.muro.exec.plan.Routing;
 import dev.muro.exec.schedule.NodeLoads;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.planner.statistics.ColumnStatistics;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.planner.workload.RecordedStatement;
 import dev.muro.planner.workload.StatementRegistry;
@@ -38,6 +39,7 @@ import dev.muro.types.KeyCodec;
 import dev.muro.types.QuerySettings;
 import dev.muro.types.SearchPath;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -136,6 +138,49 @@ class PlanChoiceTest {
     PhysicalPlan local = planner.plan(createRegionalEnvironment(true));
     assertThat(local.getCost().wideAreaBytes()).isLessThan(remote.getCost().wideAreaBytes() / 10);
     assertThat(local.accesses()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300_000, 1_000_000, 3_000_000, 10_000_000})
+  void keyFilterOnManySitesSendsNoMoreThanItSaves(int keyCount) {
+    setUniformStatistics("accounts", 30e6, 30e6, 4, 12e6, 30e6, 1e6);
+    setUniformStatistics("transactions", keyCount, keyCount, keyCount, keyCount, 1e6, 1e6);
+    String sql =
+        "SELECT a.product_id, sum(t.amount) FROM accounts a JOIN transactions t ON t.counterparty_id = a.account_id GROUP BY 1";
+
+    Cost chosen = planOnManySites(sql, "auto");
+    Cost unreduced = planOnManySites(sql, "none");
+    assertThat(chosen.wideAreaBytes())
+        .isLessThanOrEqualTo(unreduced.wideAreaBytes() / (keyCount <= 300_000 ? 2 : 1));
+  }
+
+  private void setUniformStatistics(String table, double rowCount, double... distinctCounts) {
+    List<ColumnStatistics> columns =
+        Arrays.stream(distinctCounts)
+            .mapToObj(
+                count ->
+                    new ColumnStatistics(
+                        0,
+                        5,
+                        List.of(
+                            new ColumnStatistics.DistinctCount(count, count),
+                            new ColumnStatistics.DistinctCount(Math.max(count, rowCount), count)),
+                        List.of(0.0, count),
+                        Map.of(),
+                        0,
+                        0))
+            .toList();
+    cluster.statistics.put(
+        table, new TableStatistics(rowCount, 50 * rowCount, List.of(), columns, List.of()));
+  }
+
+  private Cost planOnManySites(String sql, String reduction) {
+    cluster.setSettings(Map.of(QuerySettings.REDUCTION, reduction));
+    RecordedStatement recorded = new RecordedStatement(sql, List.of(), cluster.evaluation.encode());
+    return WhatIfPlanner.bind(recorded, cluster.getCatalog())
+        .orElseThrow()
+        .plan(createRegionalEnvironment(false))
+        .getCost();
   }
 
   /** Returns 41 sites with one group each, whose third copy is at the gateway or a neighbor. */

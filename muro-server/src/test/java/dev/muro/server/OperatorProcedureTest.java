@@ -100,6 +100,9 @@ class OperatorProcedureTest extends ClusterTestBase {
     }
     assertThat(nodes).noneMatch(row -> row.startsWith("s3")).first().asString().endsWith("|f");
 
+    assertThat(executeSql("CALL muro.show_headroom()"))
+        .anyMatch(row -> row.matches("s3(\\|[0-9.e+-]+){2}\\|s[0-2]\\|[0-9.e+-]+"));
+
     String announcement = "CALL muro.announce_peak('s3', %s, '2999-01-01', '2999-01-02')";
     try (Statement statement = connection.createStatement()) {
       statement.execute(announcement.formatted("1e9"));

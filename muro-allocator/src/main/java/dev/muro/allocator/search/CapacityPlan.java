@@ -5,6 +5,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,21 @@ public final class CapacityPlan {
     }
   }
 
+  /** The rate of a site at which {@code node} is the first to be saturated. */
+  public record Limit(NodeId node, double operationsPerSecond) {}
+
+  /**
+   * How far the present rate of {@code site} can rise.
+   *
+   * @param standbyLimit the same while {@code standby} serves its clients; null with under 3 sites
+   */
+  public record Headroom(
+      SiteId site,
+      double operationsPerSecond,
+      @Nullable Limit limit,
+      @Nullable SiteId standby,
+      @Nullable Limit standbyLimit) {}
+
   private final ClusterState cluster;
   private final Scenario scenario;
   private final List<GroupWorkload> groups;
@@ -33,10 +49,10 @@ public final class CapacityPlan {
   /** Where the clients of the lost site reconnect. */
   private final @Nullable SiteId standby;
 
-  private CapacityPlan(ClusterState cluster, Workload workload, Scenario scenario) {
+  private CapacityPlan(ClusterState cluster, List<GroupWorkload> groups, Scenario scenario) {
     this.cluster = cluster;
     this.scenario = scenario;
-    this.groups = GroupWorkload.attributeMeasuredWorkload(cluster, workload);
+    this.groups = groups;
     this.standby =
         scenario.lostSite() == null ? null : cluster.findStandbySite(scenario.lostSite());
   }
@@ -51,13 +67,13 @@ public final class CapacityPlan {
     if (presentRate == 0) {
       return List.of();
     }
-    CapacityPlan plan = new CapacityPlan(cluster, workload, scenario);
-    Map<NodeId, Double> siteCores = plan.sumCores(1, 0);
-    double minListedCores =
-        MIN_LISTED_SHARE * siteCores.values().stream().max(Double::compare).orElse(0.0);
+    CapacityPlan plan =
+        new CapacityPlan(
+            cluster, GroupWorkload.attributeMeasuredWorkload(cluster, workload), scenario);
+    Map<NodeId, Double> siteCores = plan.sumSiteCores();
     double wakeRatio = curves.fitWakeRatio();
     return plan.sumCores(scenario.operationsPerSecond() / presentRate, 1).entrySet().stream()
-        .filter(entry -> siteCores.getOrDefault(entry.getKey(), 0.0) > minListedCores)
+        .filter(entry -> siteCores.containsKey(entry.getKey()))
         .map(
             entry ->
                 new NodeUtilization(
@@ -69,6 +85,58 @@ public final class CapacityPlan {
                         wakeRatio)))
         .sorted(Comparator.comparingDouble(NodeUtilization::utilization).reversed())
         .toList();
+  }
+
+  /** Returns the headroom of each site that has requests. */
+  public static List<Headroom> listHeadrooms(
+      ClusterState cluster, Workload workload, CpuCurves curves) {
+    List<GroupWorkload> groups = GroupWorkload.attributeMeasuredWorkload(cluster, workload);
+    double wakeRatio = curves.fitWakeRatio();
+    List<Headroom> headrooms = new ArrayList<>();
+    for (SiteId site : cluster.topology().getSites()) {
+      double rate = workload.computeOperationsPerSecond(site::equals);
+      if (rate > 0 && cluster.isAvailable(site)) {
+        CapacityPlan outage = new CapacityPlan(cluster, groups, new Scenario(site, rate, site));
+        headrooms.add(
+            new Headroom(
+                site,
+                rate,
+                new CapacityPlan(cluster, groups, new Scenario(site, rate, null))
+                    .findLimit(curves, wakeRatio),
+                outage.standby,
+                cluster.topology().getSites().size() < 3
+                    ? null
+                    : outage.findLimit(curves, wakeRatio)));
+      }
+    }
+    return headrooms;
+  }
+
+  /** A node's work is linear in the site's rate, which the scenario has at its present value. */
+  private @Nullable Limit findLimit(CpuCurves curves, double wakeRatio) {
+    Map<NodeId, Double> otherCores = sumCores(0, 1);
+    return sumSiteCores().entrySet().stream()
+        .map(
+            entry -> {
+              NodeId node = entry.getKey();
+              double unusedCores =
+                  curves.computeCapacityCores(
+                          node, cluster.getResources(node).coreCount(), wakeRatio)
+                      - otherCores.getOrDefault(node, 0.0);
+              return new Limit(
+                  node,
+                  scenario.operationsPerSecond() * Math.max(0, unusedCores) / entry.getValue());
+            })
+        .min(Comparator.comparingDouble(Limit::operationsPerSecond))
+        .orElse(null);
+  }
+
+  /** Returns the work for the site's present requests, at the nodes that do much of it. */
+  private Map<NodeId, Double> sumSiteCores() {
+    Map<NodeId, Double> cores = sumCores(1, 0);
+    double minCores = MIN_LISTED_SHARE * cores.values().stream().max(Double::compare).orElse(0.0);
+    cores.values().removeIf(value -> value <= minCores);
+    return cores;
   }
 
   /** Returns the work if the site's requests and all others are multiplied by these factors. */

@@ -1,9 +1,11 @@
 package dev.muro.allocator.search;
 
 import dev.muro.common.SiteId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +23,25 @@ final class CompetingSites {
   private final Map<SiteId, Spikes> spikesBySite = new TreeMap<>();
   private @Nullable SiteId homeSite;
 
+  /** What the spikes would have saved so far without the copies that no competing site uses. */
+  private double forgoneRemovalScore;
+
+  private final Set<SiteId> removedFollowers = new HashSet<>();
+  private int leaderChangeCount;
+  private @Nullable SiteId lastBusiestSite;
+
   /** Records that {@code site} has or gets the leader for being the busiest. */
   void recordBusiestSite(SiteId site, double nowSeconds) {
     removeExpiredSites(nowSeconds);
-    homeSite = lastBusiestSeconds.isEmpty() ? site : homeSite;
+    if (lastBusiestSeconds.isEmpty()) {
+      homeSite = site;
+      forgoneRemovalScore = 0;
+      leaderChangeCount = 0;
+      removedFollowers.clear();
+    } else if (!site.equals(lastBusiestSite)) {
+      leaderChangeCount++;
+    }
+    lastBusiestSite = site;
     lastBusiestSeconds.put(site, nowSeconds);
     spikesBySite.remove(site);
   }
@@ -49,6 +66,34 @@ final class CompetingSites {
         .filter(entry -> sites.contains(entry.getKey()) && !entry.getKey().equals(homeSite))
         .min(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey);
+  }
+
+  boolean isCompeting(SiteId site) {
+    return site.equals(homeSite) || lastBusiestSeconds.containsKey(site);
+  }
+
+  @Nullable SiteId getHomeSite() {
+    return homeSite;
+  }
+
+  /** Returns the chance that no further spike follows, by the rule of succession. */
+  double estimateEndProbability() {
+    return 1.0 / (1 + leaderChangeCount);
+  }
+
+  /** Adds {@code score}, which may be negative, to what fewer copies would have saved. */
+  double recordForgoneRemoval(double score) {
+    forgoneRemovalScore = Math.max(0, forgoneRemovalScore + score);
+    return forgoneRemovalScore;
+  }
+
+  void recordRemoval(List<SiteId> followers) {
+    removedFollowers.addAll(followers);
+  }
+
+  /** Returns how many of the home site's followers have lost their copies in this competition. */
+  int getRemovedCopyCount() {
+    return lastBusiestSeconds.size() > 1 ? removedFollowers.size() : 0;
   }
 
   private void removeExpiredSites(double nowSeconds) {

@@ -43,6 +43,11 @@ final class CpuCurveFitter {
   private final Map<NodeId, Node> nodes = new TreeMap<>();
   private double periodSeconds;
   private CpuCurves curves = CpuCurves.NONE;
+  private FittedCosts fittedCosts = FittedCosts.NONE;
+
+  FittedCosts getFittedCosts() {
+    return fittedCosts;
+  }
 
   CpuCurves getCurves() {
     return curves;
@@ -56,7 +61,7 @@ final class CpuCurveFitter {
           if (cluster.resources().containsKey(id) && !cluster.suspectNodes().contains(id)) {
             Node node = nodes.computeIfAbsent(id, _ -> new Node());
             node.workCoreSeconds += workCores * seconds;
-            node.busySeconds += cluster.getResources(id).utilization() * seconds;
+            node.busySeconds += cluster.getResources(id).estimateRequiredUtilization() * seconds;
           }
         });
     periodSeconds += seconds;
@@ -64,6 +69,7 @@ final class CpuCurveFitter {
       Map<NodeId, List<Point>> pointsByNode = new TreeMap<>();
       nodes.forEach((id, node) -> pointsByNode.put(id, finishPeriod(node)));
       curves = new CpuCurves(pointsByNode);
+      fittedCosts = new FittedCosts(cluster, curves.computeCapacityCores());
       periodSeconds = 0;
     }
   }

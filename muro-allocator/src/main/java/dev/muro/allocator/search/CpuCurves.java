@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -56,6 +57,25 @@ public record CpuCurves(Map<NodeId, List<Point>> pointsByNode) {
             points, Comparator.comparingDouble(point -> point.computeLogDistance(workCores)));
     double load = workCores / nearest.computeCapacityCores(wakeRatio);
     return load >= 1 ? load : load * (1 + wakeRatio) / (1 + wakeRatio * load);
+  }
+
+  /** Returns the work that would saturate {@code node}, as its busiest point predicts. */
+  double computeCapacityCores(NodeId node, int coreCount, double wakeRatio) {
+    List<Point> points = pointsByNode.getOrDefault(node, List.of());
+    return points.isEmpty() ? coreCount : points.getLast().computeCapacityCores(wakeRatio);
+  }
+
+  /** Returns the work that would saturate each node that has been busy enough to show it. */
+  Map<NodeId, Double> computeCapacityCores() {
+    double wakeRatio = fitWakeRatio();
+    Map<NodeId, Double> capacities = new TreeMap<>();
+    pointsByNode.forEach(
+        (node, points) -> {
+          if (!points.isEmpty() && points.getLast().utilization() >= MIN_FITTED_UTILIZATION) {
+            capacities.put(node, points.getLast().computeCapacityCores(wakeRatio));
+          }
+        });
+    return capacities;
   }
 
   /** Returns the wake ratio with which the points of each node agree best on its capacity. */

@@ -277,6 +277,7 @@ final class MoveHistory {
     if (newestRequestedRootId != 0 && rootKeySpaceId > newestRequestedRootId) {
       provenLeader = null;
       previousShape = null;
+      quietSeconds = 0;
     }
     newestRequestedRootId = Math.max(newestRequestedRootId, rootKeySpaceId);
   }

@@ -49,10 +49,17 @@ final class NodeChooser {
   private final ClusterState cluster;
   private final ClusterTopology topology;
   private final NodeLoads loads;
+  private final FittedCosts fittedCosts;
   private final DiskUsage disks;
   private final FamilyAlignment alignment;
 
-  NodeChooser(ClusterState cluster, NodeLoads loads, DiskUsage disks, FamilyAlignment alignment) {
+  NodeChooser(
+      ClusterState cluster,
+      NodeLoads loads,
+      FittedCosts fittedCosts,
+      DiskUsage disks,
+      FamilyAlignment alignment) {
+    this.fittedCosts = fittedCosts;
     this.disks = disks;
     this.alignment = alignment;
     this.cluster = cluster;
@@ -109,9 +116,10 @@ final class NodeChooser {
                     node -> Math.max(0, group.sizeBytes() - disks.getUnusedQuotaBytes(node)))
                 .thenComparingDouble(
                     node ->
-                        loads.getPlannedLoad(node)
-                            + STANDBY_WEIGHT
-                                * loads.getStandbyLoad(node, loads.getHomeSite(group))));
+                        fittedCosts.getSlowdown(node)
+                            * (loads.getPlannedLoad(node)
+                                + STANDBY_WEIGHT
+                                    * loads.getStandbyLoad(node, loads.getHomeSite(group)))));
   }
 
   /**

@@ -33,6 +33,11 @@ public record NodeResources(
 
   static final double SATURATED_UTILIZATION = 0.75;
 
+  /**
+   * The share of a saturated node that requests get. The collector and compaction need the rest.
+   */
+  static final double MAX_REQUEST_UTILIZATION = 0.9;
+
   /** Creates the resources of a node that shares no file system. */
   public NodeResources(
       int coreCount,
@@ -82,6 +87,13 @@ public record NodeResources(
     return isDegraded
         || (fileSystem != null
             && DiskSpace.classify(freeDiskBytes, fileSystem.totalBytes()) != DiskSpace.AVAILABLE);
+  }
+
+  /**
+   * Returns the share of the cores that the requests need, without the work that yields to them.
+   */
+  double estimateRequiredUtilization() {
+    return requestUtilization / MAX_REQUEST_UTILIZATION;
   }
 
   /** Returns whether the node has too little idle time for background work. */

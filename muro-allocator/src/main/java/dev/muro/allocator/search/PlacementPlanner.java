@@ -4,6 +4,7 @@ import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.cost.Placement;
 import java.util.List;
 import java.util.Locale;
@@ -456,11 +457,33 @@ final class PlacementPlanner {
             .isPresent();
   }
 
+  /** Returns whether one other site uses {@code spans}, whereas the leader's uses the rest. */
+  private boolean isUsedOnlyElsewhere(GroupWorkload group, List<Span> spans) {
+    Map<Boolean, List<Observation>> byPart =
+        group.observations().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    observation ->
+                        SpanSets.findContaining(spans, observation.access().key()) != null));
+    Traffic inside = Traffic.of(byPart.getOrDefault(true, List.of()));
+    return inside.isSignificant()
+        && inside
+            .findHomeSite()
+            .filter(site -> !site.equals(current.leader()) && inside.isDominatedBy(site))
+            .isPresent()
+        && Traffic.of(byPart.getOrDefault(false, List.of())).isDominatedBy(current.leader());
+  }
+
   /** After a split, the group keeps its opportunity, and so moves in the next round. */
   private void takeOption(GroupOptions source, MoveOption option) {
     if (!option.remainingSpans().isEmpty()) {
       List<List<Span>> parts = List.of(option.remainingSpans());
-      round.histories.recordSplit(history, parts);
+      if (isUsedOnlyElsewhere(source.getGroup(), option.remainingSpans())) {
+        // The leader's site has proven nothing about those rows.
+        round.histories.createPartHistory(option.remainingSpans());
+      } else {
+        round.histories.recordSplit(history, parts);
+      }
       String reason =
           String.format(
               Locale.ROOT,

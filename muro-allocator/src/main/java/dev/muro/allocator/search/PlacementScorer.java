@@ -58,9 +58,7 @@ public final class PlacementScorer {
   /** Returns the score of one round trip with a row between those sites. */
   public double computeRoundTripScore(SiteId origin, SiteId destination) {
     return search.computeScore(
-        costs
-            .model()
-            .estimateRoundTrip(origin, destination, 0, RowCosts.ENTRY_BYTES));
+        costs.model().estimateRoundTrip(origin, destination, 0, RowCosts.ENTRY_BYTES));
   }
 
   /** Returns by how much one commit from {@code origin} scores less if its site leads instead. */

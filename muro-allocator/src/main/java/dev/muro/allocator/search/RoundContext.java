@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.common.ClusterTopology;
@@ -82,10 +83,37 @@ final class RoundContext {
                 : GroupWorkload.attributeWorkload(cluster, workload.applyProfiles()),
             histories.pressure);
     loads.updatePressure(times.elapsedSeconds());
+    recordAnnouncedPeaks(sampled);
     this.disks = new DiskUsage(cluster, histories.fileSystems, times.elapsedSeconds());
     this.alignment = new FamilyAlignment(cluster);
-    this.nodeChooser = new NodeChooser(cluster, loads, disks, alignment);
+    this.nodeChooser =
+        new NodeChooser(cluster, loads, histories.cpuCurves.getFittedCosts(), disks, alignment);
     this.copyLimits = new CopyLimits(cluster);
+  }
+
+  /** Prices an announced peak by its predicted utilization, so that its site is relieved before. */
+  private void recordAnnouncedPeaks(List<GroupWorkload> scaledGroups) {
+    List<AllocatorPolicy.Peak> peaks = cluster.policy().listImminentPeaks(cluster.wallNanos());
+    if (peaks.isEmpty()) {
+      return;
+    }
+    Map<NodeId, Double> work = NodeWork.sumCores(cluster, scaledGroups);
+    CpuCurves curves = histories.cpuCurves.getCurves();
+    double wakeRatio = curves.fitWakeRatio();
+    for (AllocatorPolicy.Peak peak : peaks) {
+      histories.pressure.recordExpectedUtilization(
+          peak.site(),
+          cluster.listResponsiveNodes(peak.site()).stream()
+              .mapToDouble(
+                  node ->
+                      curves.predictUtilization(
+                          node,
+                          cluster.getResources(node).coreCount(),
+                          work.getOrDefault(node, 0.0),
+                          wakeRatio))
+              .average()
+              .orElse(0));
+    }
   }
 
   /** Returns the keys of {@code group} under each constraint. */
@@ -116,7 +144,14 @@ final class RoundContext {
   PlacementSearch getSearch(GroupState group) {
     return searches.computeIfAbsent(
         getConstraint(group),
-        constraint -> new PlacementSearch(cluster, constraint, margins, histories.pressure, disks));
+        constraint ->
+            new PlacementSearch(
+                cluster,
+                constraint,
+                margins,
+                histories.pressure,
+                histories.cpuCurves.getFittedCosts(),
+                disks));
   }
 
   GroupOptions createOptions(GroupWorkload group) {

@@ -79,6 +79,16 @@ final class SitePressure {
     site.isAtPeak = true;
   }
 
+  void recordExpectedUtilization(SiteId id, double utilization) {
+    Site site = getSite(id);
+    site.peakUtilization = Math.max(site.peakUtilization, Math.min(1, utilization));
+  }
+
+  /** Returns the utilization of {@code id} in the last round, whatever its cause. */
+  double getRecentUtilization(SiteId id) {
+    return getSite(id).recentUtilization;
+  }
+
   boolean isAtPeak(SiteId id) {
     return getSite(id).isAtPeak;
   }

@@ -13,7 +13,10 @@ import java.util.stream.Stream;
  * then only transfer the leader. See journal/shared-rows.md.
  */
 final class SpikePlanner {
-  /** Bounds the copies. Further sites use the nearest one. */
+  /**
+   * Bounds the copies, including the home followers that have been removed. Further sites use the
+   * nearest one.
+   */
   private static final int MAX_COPY_COUNT = 6;
 
   /**
@@ -47,8 +50,10 @@ final class SpikePlanner {
     SiteId busiest = recent.traffic().findHomeSite().orElse(null);
     if (competes && current.leader().equals(busiest)) {
       history.competingSites.recordBusiestSite(current.leader(), nowSeconds);
+      return findDueRemoval();
     }
     double leaderRate = recent.traffic().getRequestsPerSecondFrom(current.leader());
+
     if (busiest == null
         || recent.estimateMinRequestsPerSecondFrom(busiest) <= MIN_RATE_RATIO * leaderRate
         || !(competes || history.hasRemainingClients(current.leader(), leaderRate))) {
@@ -56,7 +61,9 @@ final class SpikePlanner {
     }
     GroupOptions options = round.createOptions(recent);
     boolean exceedsMaxCopies =
-        !current.copies().contains(busiest) && current.copies().size() >= MAX_COPY_COUNT;
+        !current.copies().contains(busiest)
+            && current.copies().size() + history.competingSites.getRemovedCopyCount()
+                >= MAX_COPY_COUNT;
     MoveOption option =
         options.evaluateTarget(
             exceedsMaxCopies ? replaceCopy(busiest) : addLeader(current, busiest));
@@ -77,6 +84,60 @@ final class SpikePlanner {
     return competes
         ? Optional.of(options.findBestWithoutCopying()).filter(free -> free.gain() > 0)
         : Optional.empty();
+  }
+
+  /**
+   * The home site's own followers enlarge the majority that the spikes wait for. They go once that
+   * has cost as much as copying them again, and what the home site would lose if the spikes ended.
+   */
+  private Optional<MoveOption> findDueRemoval() {
+    CompetingSites sites = history.competingSites;
+    SiteId home = sites.getHomeSite();
+    Placement target =
+        new Placement(
+            current.leader(),
+            current.copies().stream().filter(sites::isCompeting).toList(),
+            List.of());
+    PlacementSearch search = round.getSearch(recent.state());
+    if (home == null
+        || !target.copies().contains(home)
+        || target.equals(current)
+        || !search.isDurable(target)) {
+      return Optional.empty();
+    }
+    GroupOptions options = round.createOptions(recent);
+    double forgoneScore =
+        sites.recordForgoneRemoval(
+            round.times.elapsedSeconds()
+                * (search.computeScore(current, options.getDemand())
+                    - search.computeScore(target, options.getDemand())));
+    GroupDemand homeDemand = selectDemand(home);
+    double homeLoss =
+        search.computeScore(addLeader(target, home), homeDemand)
+            - search.computeScore(addLeader(current, home), homeDemand);
+    double price =
+        search.computePrice(
+                search.estimateMigration(
+                    /* current= */ target, /* target= */ current, recent.state().sizeBytes()))
+            + sites.estimateEndProbability()
+                * CompetingSites.RETENTION_SECONDS
+                * Math.max(0, homeLoss);
+    MoveOption option = options.evaluateTarget(target);
+    if (option.gain() == 0 || forgoneScore < price) {
+      return Optional.empty();
+    }
+    sites.recordRemoval(
+        current.copies().stream().filter(site -> !sites.isCompeting(site)).toList());
+    return Optional.of(option);
+  }
+
+  /** Returns the demand of {@code origin} in the whole sample window. */
+  private GroupDemand selectDemand(SiteId origin) {
+    return GroupDemand.ofTraffic(
+        Traffic.of(
+            round.loads.getWorkload(recent.state()).observations().stream()
+                .filter(observation -> observation.origin().equals(origin))
+                .toList()));
   }
 
   /** Returns the placement in which {@code site} has the copy of the oldest spike, and leads. */
@@ -100,12 +161,7 @@ final class SpikePlanner {
    */
   private double computeHomeLoss(Placement target) {
     PlacementSearch search = round.getSearch(recent.state());
-    GroupDemand demand =
-        GroupDemand.ofTraffic(
-            Traffic.of(
-                recent.observations().stream()
-                    .filter(observation -> observation.origin().equals(current.leader()))
-                    .toList()));
+    GroupDemand demand = selectDemand(current.leader());
     double score = search.computeScore(current, demand);
     return RETURN_SECONDS * (search.computeScore(target, demand) - score)
         + CompetingSites.RETENTION_SECONDS

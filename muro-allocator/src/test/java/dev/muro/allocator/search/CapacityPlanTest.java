@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.CapacityPlan.NodeUtilization;
 import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +63,34 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
         .isGreaterThan(predictUtilization(0, HOT_SITE).getFirst().utilization());
   }
 
+  @Test
+  void headroomIsTheRateAtWhichThePlanStopsFitting() {
+    CapacityPlan.Headroom headroom =
+        CapacityPlan.listHeadrooms(
+                cluster.describeCluster(), cluster.getWorkload(), cluster.getCpuCurves())
+            .get(HOT_SITE.value());
+    double rate = headroom.limit().operationsPerSecond();
+    double standbyRate = headroom.standbyLimit().operationsPerSecond();
+
+    assertThat(headroom.standby()).isEqualTo(new SiteId(findNearestSite(3)));
+    assertThat(predictUtilization(0.98 * rate, null)).allMatch(NodeUtilization::fits);
+    assertThat(predictUtilization(1.02 * rate, null).getFirst().fits()).isFalse();
+    assertThat(predictUtilization(0.98 * standbyRate, HOT_SITE)).allMatch(NodeUtilization::fits);
+    assertThat(predictUtilization(1.02 * standbyRate, HOT_SITE).getFirst().fits()).isFalse();
+  }
+
+  @Test
+  void unitCostsAreFittedToTheNodes() {
+    FittedCosts costs =
+        new FittedCosts(cluster.describeCluster(), cluster.getCpuCurves().computeCapacityCores());
+    List<NodeId> nodes = cluster.topology.getNodesOf(HOT_SITE);
+
+    // Two cores are saturated by 1 / 1.2 to 1 / 1.5 modelled ones.
+    assertThat(costs.getCostFactor()).isBetween(2.2, 3.3);
+    assertThat(costs.getSlowdown(nodes.getFirst()) / costs.getSlowdown(nodes.getLast()))
+        .isCloseTo(1.5 / 1.2, withinPercentage(10));
+  }
+
   private List<NodeUtilization> predictUtilization(double rate, @Nullable SiteId lostSite) {
     return CapacityPlan.predictUtilization(
         cluster.describeCluster(),
@@ -78,10 +107,11 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
           .forEach(
               (node, cores) -> {
                 double load = cores * (1.2 + 0.1 * (node.value() % 4));
+                double utilization = load * (1 + WAKE_RATIO) / (1 + WAKE_RATIO * load);
                 cluster.resources.put(
                     node,
-                    new NodeResources(
-                        2, 1L << 40, load * (1 + WAKE_RATIO) / (1 + WAKE_RATIO * load)));
+                    NodeResources.DEFAULT.withUtilization(
+                        utilization, NodeResources.MAX_REQUEST_UTILIZATION * utilization));
               });
       cluster.run(2, sources);
     }

@@ -210,6 +210,26 @@ class HotSiteTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void announcedPeakMovesTheGlobalIndexOffItsSiteAndPastItsStandby() {
+    loadThroughTheSites();
+    SiteId hotSite = listIndexLeaderSites().getLast();
+    List<Source> evenLoad = removeIndexReads(createEvenLoad(OPERATIONS_PER_SECOND));
+    cluster.setUtilization(hotSite.value(), 0.1);
+    cluster.run(60, evenLoad);
+
+    cluster.policy = cluster.policy.withPeak(new AllocatorPolicy.Peak(hotSite, 25_000, 0, 1), 0);
+    List<Move> moves = cluster.run(10, evenLoad);
+
+    assertThat(listIndexLeaderSites()).doesNotContain(hotSite);
+    assertThat(moves)
+        .isNotEmpty()
+        .allMatch(move -> move.copiedBytes() == 0)
+        .extracting(move -> ((Action.Reassign) move.decision().action()).target().leader())
+        .doesNotContainAnyElementsOf(
+            cluster.topology.getNodesOf(new SiteId(findNearestSite(hotSite.value()))));
+  }
+
+  @Test
   void reliefDuringTheFirstRequestsDoesNotDelayTheRegions() {
     cluster = new SyntheticCluster(SITE_COUNT, 2, 20_000_000);
     for (long region = 1; region < SITE_COUNT; region++) {

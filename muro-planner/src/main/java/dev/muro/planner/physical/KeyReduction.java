@@ -10,7 +10,14 @@ import java.util.List;
  * sent.
  */
 final class KeyReduction {
-  private static final double BLOOM_BYTES_PER_KEY = 1.25;
+  private static final double BLOOM_BYTES_PER_KEY = 1.5;
+
+  /** The sorted differences of 32-bit hashes, which the tasks send for a Bloom filter. */
+  private static final double FINGERPRINT_BYTES_PER_KEY = 3;
+
+  /** A filter passes all rows unless the queries' memory has this much for each key. */
+  private static final double MEMORY_BYTES_PER_KEY = 128;
+
   private static final double BLOOM_FALSE_POSITIVE_RATE = 0.01;
 
   /** The size of a key's hash. */
@@ -41,7 +48,11 @@ final class KeyReduction {
     boolean isBloom = kind == KeyFilterKind.BLOOM;
     double filterBytes = keyCount * (isBloom ? BLOOM_BYTES_PER_KEY : EXACT_BYTES_PER_KEY);
     double partialBytes =
-        Math.min(partialKeyCount * EXACT_BYTES_PER_KEY, filterBytes * build.getTaskCount());
+        partialKeyCount * (isBloom ? FINGERPRINT_BYTES_PER_KEY : EXACT_BYTES_PER_KEY);
+    double passedFraction =
+        keyCount * MEMORY_BYTES_PER_KEY > search.environment.memoryBytes()
+            ? 1
+            : matchFraction + (isBloom ? BLOOM_FALSE_POSITIVE_RATE * (1 - matchFraction) : 0);
     Footprint gateway = search.pricer.getGateway();
     Footprint builders = build.distribution().footprint();
     Footprint probers = probe.distribution().footprint();
@@ -54,7 +65,10 @@ final class KeyReduction {
                     node, filterId, build.resolve(buildKeys), kind, (long) Math.ceil(keyCount)),
             build.variables(),
             build.rows(),
-            search.model.estimateKeyFiltering(build.rows().expected()),
+            search
+                .model
+                .estimateKeyFiltering(build.rows().expected(), 0)
+                .then(search.model.estimateKeyCollection(partialKeyCount)),
             () -> "Build " + name + " of " + search.variables.format(buildKeys, ", "));
     Price arrival =
         probe
@@ -63,19 +77,23 @@ final class KeyReduction {
                 build.price().latencySeconds()
                     + search.priceBarrier(builders, probers).responseSeconds())
             .then(search.pricer.priceBytes(builders, gateway, false, partialBytes))
-            .then(search.pricer.priceBytes(gateway, probers, true, filterBytes));
+            .then(search.model.estimateKeyCollection(partialKeyCount))
+            .then(search.pricer.priceBytes(gateway, probers, true, filterBytes))
+            // One thread merges the keys, and sends the filter to every site. Every task's node
+            // decodes it.
+            .then(search.model.estimateSending(filterBytes * probers.getSharesBySite().size()))
+            .then(
+                probers.spreadWork(
+                    search.model.estimateCoding(
+                        probers.getNodeCount() * filterBytes / Long.BYTES / 2)));
     Candidate reduced =
         probe
             .withPrice(arrival)
             .addOperator(
                 node -> new PlanNode.KeyFilterProbe(node, filterId, probe.resolve(probeKeys)),
                 probe.variables(),
-                probe
-                    .rows()
-                    .scale(
-                        matchFraction
-                            + (isBloom ? BLOOM_FALSE_POSITIVE_RATE * (1 - matchFraction) : 0)),
-                search.model.estimateKeyFiltering(probe.rows().expected()),
+                probe.rows().scale(passedFraction),
+                search.model.estimateKeyFiltering(probe.rows().expected(), keyCount),
                 () -> "Reduce by " + name + " on " + search.variables.format(probeKeys, ", "));
     return new Inputs(reduced, collecting);
   }

@@ -80,7 +80,7 @@ final class Search {
   final boolean hasExtendedSeeks;
 
   private final Objective objective;
-  private final PlanningEnvironment environment;
+  final PlanningEnvironment environment;
 
   /** By the first variable of the table. */
   private final Map<Integer, Double> shippedBytes = new TreeMap<>();

@@ -61,6 +61,12 @@ final class DryRunProcedures {
             .addColumn("node_name", TEXT)
             .addColumn("predicted_utilization", FLOAT8)
             .addColumn("fits", SqlType.BOOLEAN),
+        new ProcedureDefinition("show_headroom", this::showHeadroom)
+            .addColumn("site", TEXT)
+            .addColumn("operations_per_second", FLOAT8)
+            .addColumn("capacity", FLOAT8)
+            .addColumn("standby_site", TEXT)
+            .addColumn("standby_capacity", FLOAT8),
         new ProcedureDefinition("show_trade_off", this::showTradeOff)
             .addColumn("alpha", FLOAT8)
             .addColumn("cost_cores", FLOAT8)
@@ -131,6 +137,20 @@ final class DryRunProcedures {
             node ->
                 new Object[] {
                   topology.getNode(node.node()).name(), node.utilization(), node.fits()
+                })
+        .toList();
+  }
+
+  private List<@Nullable Object[]> showHeadroom(Arguments arguments) {
+    return arguments.await(control.listHeadrooms()).stream()
+        .<@Nullable Object[]>map(
+            row ->
+                new @Nullable Object[] {
+                  topology.getSiteName(row.site()),
+                  row.operationsPerSecond(),
+                  row.limit() == null ? null : row.limit().operationsPerSecond(),
+                  row.standby() == null ? null : topology.getSiteName(row.standby()),
+                  row.standbyLimit() == null ? null : row.standbyLimit().operationsPerSecond()
                 })
         .toList();
   }
