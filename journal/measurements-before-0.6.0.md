@@ -397,3 +397,18 @@ machine whose load average was about 20.
 | 1,000 Mbit/s, 20 ms | 3 | 13 s |
 | 400 Mbit/s, 40 ms | 1 to 2 | 8–9 s |
 | 100 Mbit/s, 80 ms | 2 | 48 s |
+
+## Joint decisions and loads, in single runs
+
+One workload has been run in both `joint` and `sequential`, side by side on overloaded cores: five sites send 300 pgbench operations/s each to one table of 5,000 rows,
+88% reads of two columns and 12% updates of a counter. After two minutes the mean was 28 ms against 59 ms; reads took 7 against 52 ms, and updates 184 against 109 ms.
+
+A cut with a copy for queries has been run once, with `alpha` 0.01 on four busy nodes: one site reads two columns of 100,000 rows in a loop, while another updates a third column 420 times a second.
+`joint` cut that column off and copied the others, and the query took 2.1 s instead of 6.6. With the default `alpha`, that move does not pay at these rates.
+
+On separate machines: single runs of `muro bench payday --profile small --ids scattered --site SITE` at 10,200 operations/s. Each of seven sites had one
+four-core virtual machine for its two nodes, its generator and its link emulator.
+
+| Load | Duration | Last missed operation after traffic began |
+|---|---|---|
+| Each region through its own site | 73 s | 19 to 27 s; at head office 78 s |

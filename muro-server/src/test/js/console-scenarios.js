@@ -101,21 +101,32 @@ async function runSmallClusterScenario() {
   await checkPage("fragments");
   await clickText("tbody tr:nth-child(2) a", "Why here?");
   await waitForText("td", "<img src=x>: id >= 10 AND id < 20");
+  await waitForText("th", "Measured latency");
   await checkPage("moves");
 
   await clickText("nav a", "Statements");
   await clickText("td a", "max");
   await waitForText(".plan", "<img src=x>");
+  await waitForText(".note", "estimates");
   await checkPage("plan");
 
   await clickText("nav a", "Jobs");
   await waitForText(".alert", "The last backup has every commit until");
+  await clickText("td button", "Pause");
+  await waitForText("td .badge", "paused");
+  await clickText("td button", "Resume");
+  await waitForText("td button", "Pause");
   await checkPage("jobs");
+  await clickText("td button", "Cancel");
+  await waitForText("td .badge", "cancelled");
 
   await clickText("nav a", "Sessions");
   await waitForText(".alert", "is idle in transaction, and blocks");
   await waitForText("tbody tr:nth-child(2)", "on <img src=x>");
   await checkPage("sessions");
+  await page.type("[type=search]", "blocked");
+  await waitForText("tbody tr:only-child", "DELETE FROM");
+  await clickText("nav a", "Sessions");
   await clickText(".alert button", "Terminate");
   await waitForText(".empty", "No session runs a statement");
 
@@ -126,14 +137,22 @@ async function runSmallClusterScenario() {
 }
 
 async function runLargeClusterScenario() {
+  await waitForText("tbody tr:first-child", "4,321");
   await clickText(".pager a", "Next");
   await waitForText(".pager", "51–100 of 1,000");
 
   await clickText("nav a", "Overview");
   await waitForText(".tile", `Hot site${hotSiteName}60%`);
+  await waitForText(".tile", "Errors50/s");
+  await waitForText("tbody tr:first-child", "12\u00a0ms");
   await clickText(".site.hot", hotSiteName);
   await waitForText("h2", `Links from ${hotSiteName}`);
   await checkPage("links");
+
+  await clickText("nav a", "Capacity");
+  await waitForText("td .badge.good", "3.1 ×");
+  await waitForText("td .badge.critical", "0.9 ×");
+  await checkPage("capacity");
 
   await clickText("nav a", "Tables");
   await clickText("td a", "accounts");
@@ -166,6 +185,13 @@ async function runLargeClusterScenario() {
   await waitForText(".alert", "the system group is unavailable");
 }
 
+async function runCutOffScenario() {
+  await waitForText(".alert", `This site, ${hotSiteName}, is cut off`);
+  await waitForText(".tile", "Hot siteNone");
+  await waitForText("tbody tr:last-child", "0 of 25––––––––––");
+  await checkPage("overview");
+}
+
 /** Waits until a refresh has replaced the table. */
 async function waitForRefresh() {
   const table = await page.$(".data-table");
@@ -195,13 +221,16 @@ const SCENARIOS = {
   "small-cluster": runSmallClusterScenario,
   "large-cluster": runLargeClusterScenario,
   refresh: runRefreshScenario,
+  "cut-off": runCutOffScenario,
 };
 
 try {
   mkdirSync(OUTPUT_DIRECTORY, { recursive: true });
   await page.setViewport({ width: 1280, height: 900 });
   await logIn();
-  await findDeadNode();
+  if (scenario !== "cut-off") {
+    await findDeadNode();
+  }
   await SCENARIOS[scenario]();
   assert.deepEqual(failures, [], "uncaught errors, or requests to other hosts");
 } finally {

@@ -9,6 +9,7 @@ public enum ClusterFeature {
   WHOLE_SLICES(10, "a table with whole slices"),
   PARTITIONS(10, "a partitioned table"),
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
+  LOAD_DETAILS(10, "errors, admission waits and lags in a node's load report"),
   COMMIT_LIMITS(10, "a limit on commits"),
   COLUMN_SEGMENTS(10, "column segments in stores and snapshots"),
   ROLE_PRIORITIES(10, "a role's muro.priority"),

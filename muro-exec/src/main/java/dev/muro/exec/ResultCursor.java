@@ -13,7 +13,7 @@ public final class ResultCursor implements AutoCloseable {
   private final Runnable release;
   private boolean isClosed;
 
-  private @Nullable CompletableFuture<Long> wideAreaBytes;
+  private @Nullable CompletableFuture<QueryMeasurement> measurement;
 
   /** Creates a cursor over {@code rows} that runs {@code release} once when it is closed. */
   public ResultCursor(Operator rows, long affectedRowCount, Runnable release) {
@@ -57,13 +57,13 @@ public final class ResultCursor implements AutoCloseable {
     return affectedRowCount;
   }
 
-  /** Returns the bytes that a distributed query sent between sites, known soon after it ends. */
-  public @Nullable CompletableFuture<Long> getWideAreaBytes() {
-    return wideAreaBytes;
+  /** Returns what a distributed query has measured, known soon after it ends. */
+  public @Nullable CompletableFuture<QueryMeasurement> getMeasurement() {
+    return measurement;
   }
 
-  public void setWideAreaBytes(CompletableFuture<Long> wideAreaBytes) {
-    this.wideAreaBytes = wideAreaBytes;
+  public void setMeasurement(CompletableFuture<QueryMeasurement> measurement) {
+    this.measurement = measurement;
   }
 
   /** Cancels the remaining work on all nodes and releases its memory. Idempotent. */

@@ -3,6 +3,7 @@ package dev.muro.planner;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.cost.Cost;
+import dev.muro.exec.QueryMeasurement;
 import dev.muro.exec.distributed.ExecutionActuals;
 import dev.muro.exec.distributed.StageActuals;
 import dev.muro.exec.modify.RowModifier;
@@ -11,6 +12,7 @@ import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,6 +33,26 @@ public final class PlanExplainer {
   /** Returns one line for each operator of {@code plan}, with its estimates. */
   public static List<String> formatEstimates(StatementPlan plan) {
     return formatOperators(plan, Map.of(), null);
+  }
+
+  /** Returns the operators of {@code plan} with what a distributed execution measured. */
+  static QueryMeasurement describeExecution(
+      StatementPlan plan, ClusterTopology topology, ExecutionActuals actuals) {
+    // Only the statement cache accounts for the memory of plans.
+    WeakReference<StatementPlan> reference = new WeakReference<>(plan);
+    return new QueryMeasurement(
+        actuals.counters().sum(Counter.WIDE_AREA_BYTES),
+        () -> {
+          StatementPlan cached = reference.get();
+          Map<Integer, String> nodeNamesByStage = new LinkedHashMap<>();
+          actuals
+              .stages()
+              .forEach(
+                  (id, stage) -> nodeNamesByStage.put(id, formatNodes(stage.nodes(), topology)));
+          return cached == null
+              ? List.of()
+              : formatOperators(cached, nodeNamesByStage, new Actuals(actuals, 0));
+        });
   }
 
   private static List<String> formatOperators(

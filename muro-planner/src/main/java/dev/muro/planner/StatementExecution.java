@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.Schemas;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
@@ -115,7 +116,12 @@ final class StatementExecution {
           Operator rows = startRows(() -> createRows(snapshot), () -> {});
           ResultCursor cursor = new ResultCursor(rows, 0, release);
           if (distributed != null) {
-            cursor.setWideAreaBytes(distributed.getWideAreaBytes());
+            ClusterTopology topology = environments.get().topology();
+            cursor.setMeasurement(
+                distributed
+                    .getActuals()
+                    .thenApply(
+                        actuals -> PlanExplainer.describeExecution(plan, topology, actuals)));
           }
           return cursor;
         });

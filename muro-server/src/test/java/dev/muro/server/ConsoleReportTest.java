@@ -75,6 +75,51 @@ class ConsoleReportTest extends ClusterTestBase {
         .containsOnly("loans: all rows", "loans: id >= 10");
   }
 
+  @Test
+  void filtersFindACheapStatementAndAColumn() throws Exception {
+    executeSql("CREATE TABLE notes (id int PRIMARY KEY, rare_column int)", "SELECT 1 AS needle");
+    for (int index = 0; index < 60; index++) {
+      executeSql("SELECT count(*) FROM generate_series(1, 100000) AS costly_" + index);
+    }
+
+    assertThat(console.fetchResult(token, "statements", "{\"filter\": \"needle\"}").get("value"))
+        .hasSize(1);
+    assertThat(
+            console
+                .fetchResult(
+                    token, "fragments", "{\"table\": \"notes\", \"filter\": \"rare_column\"}")
+                .at("/value/rows"))
+        .hasSize(1);
+  }
+
+  @Test
+  void planOfADistributedQueryHasItsMeasurementsAndNodes() throws Exception {
+    executeSql(
+        "CREATE TABLE sales (id int PRIMARY KEY, amount int)",
+        "INSERT INTO sales SELECT n, n FROM generate_series(1, 20000) n",
+        "ANALYZE sales",
+        "SELECT sum(amount) AS turnover FROM sales");
+    String fingerprint =
+        executeSql("SELECT fingerprint FROM muro.statements WHERE query LIKE '%turnover%'")
+            .getFirst();
+    String request = "{\"site\": \"s3\", \"fingerprint\": \"%s\"}".formatted(fingerprint);
+
+    String plan;
+    while (!(plan = console.fetchResult(token, "plan", request).toString()).contains("(actual ")) {
+      Thread.sleep(20);
+    }
+    assertThat(plan).contains("actual rows=20000").containsPattern("Gather from s[0-2]");
+  }
+
+  @Test
+  void siteThatReachesNoOtherSaysThatItIsCutOff() {
+    SyntheticAdminService admin = new SyntheticAdminService();
+    admin.isolateHotSite();
+
+    assertThat(admin.fetchOverview().problems().getFirst().message())
+        .startsWith("This site, r07, is cut off");
+  }
+
   private List<String> listMovedRanges(JsonNode fragment) throws Exception {
     return console
         .fetchResult(token, "moves", "{\"fragmentId\": %s}".formatted(fragment.get("fragmentId")))

@@ -40,7 +40,8 @@ class ConsoleTest extends ClusterTestBase {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final HttpClient CLIENT = HttpClient.newHttpClient();
   private static final List<String> SUPERUSER_REQUESTS =
-      List.of("overview", "nodes", "tables", "fragments", "moves", "statements", "jobs");
+      List.of(
+          "capacity", "overview", "nodes", "tables", "fragments", "moves", "statements", "jobs");
 
   private final ConsoleClient console = new ConsoleClient(cluster.getHttpPort(0));
 
@@ -77,6 +78,8 @@ class ConsoleTest extends ClusterTestBase {
       assertThat(console.sendRequest(token, "moves", body).statusCode()).isEqualTo(400);
     }
     assertThat(console.sendRequest(token, "plan", "{}").statusCode()).isEqualTo(400);
+    assertThat(console.sendRequest(token, "job", "{\"command\": \"drop\"}").statusCode())
+        .isEqualTo(400);
     assertThat(console.sendRequest(token, "other", "{}").statusCode()).isEqualTo(404);
     assertThat(
             CLIENT
@@ -94,6 +97,8 @@ class ConsoleTest extends ClusterTestBase {
     for (String name : SUPERUSER_REQUESTS) {
       assertThat(console.sendRequest(token, name, "{}").statusCode()).as(name).isEqualTo(403);
     }
+    assertThat(console.sendRequest(token, "job", "{\"command\": \"cancel\"}").statusCode())
+        .isEqualTo(403);
     String processId = executeSql("SELECT pg_backend_pid() AS confidential").getFirst();
     assertThat(console.sendRequest(token, "sessions", "{\"includesIdle\": true}").body())
         .contains(processId)
@@ -142,7 +147,7 @@ class ConsoleTest extends ClusterTestBase {
         "CREATE TABLE %s (id int PRIMARY KEY)".formatted(table),
         "INSERT INTO %s SELECT generate_series(1, 30)".formatted(table),
         "CALL muro.place_rows('<img src=x>', '10', '20', 's1', 's0,s1,s2')",
-        "CALL muro.backup('%s')".formatted(backupDirectory));
+        "CALL muro.backup('%s', true)".formatted(backupDirectory));
     cluster.stopNode(3);
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection waiter = cluster.connect(1);
@@ -168,17 +173,24 @@ class ConsoleTest extends ClusterTestBase {
   @Test
   @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
   void pagesStaySmallWithAThousandNodes() throws Exception {
-    runSyntheticScenario("large-cluster");
+    runSyntheticScenario("large-cluster", new SyntheticAdminService());
   }
 
   @Test
   @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
   void pageThatIsNotRefreshedSaysSo() throws Exception {
-    runSyntheticScenario("refresh");
+    runSyntheticScenario("refresh", new SyntheticAdminService());
   }
 
-  private static void runSyntheticScenario(String scenario) throws Exception {
-    AdminService admin = new SyntheticAdminService();
+  @Test
+  @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
+  void siteThatIsCutOffShowsNoFiguresOfTheOthers() throws Exception {
+    SyntheticAdminService admin = new SyntheticAdminService();
+    admin.isolateHotSite();
+    runSyntheticScenario("cut-off", admin);
+  }
+
+  private static void runSyntheticScenario(String scenario, AdminService admin) throws Exception {
     try (HttpListener server =
         new HttpListener(
             new HttpPort(new InetSocketAddress("127.0.0.1", 0), null),
@@ -213,6 +225,22 @@ class ConsoleTest extends ClusterTestBase {
         .contains("\"result\":false");
     assertThat(executeSql("SELECT 1")).containsExactly("1");
     assertThat(console.sendRequest(token, "signal", body.formatted(session[0], startMicros)).body())
+        .contains("\"result\":true");
+  }
+
+  @Test
+  void terminationSparesALaterTransactionOfTheSession() throws Exception {
+    String token = console.logIn("muro", "secret");
+    String query =
+        "SELECT pid, (extract(epoch FROM backend_start) * 1000000)::bigint, (extract(epoch FROM xact_start) * 1000000)::bigint FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    String body =
+        "{\"terminates\": true, \"processId\": %s, \"startMicros\": %s, \"transactionStartMicros\": %s}";
+    Object[] shown = executeSql("BEGIN", query).getFirst().split("\\|");
+    Object[] later = executeSql("COMMIT", "BEGIN", query).getFirst().split("\\|");
+
+    assertThat(console.sendRequest(token, "signal", body.formatted(shown)).body())
+        .contains("\"result\":false");
+    assertThat(console.sendRequest(token, "signal", body.formatted(later)).body())
         .contains("\"result\":true");
   }
 

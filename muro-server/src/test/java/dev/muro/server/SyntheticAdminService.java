@@ -9,6 +9,7 @@ import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.moves.MoveSubject;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.allocator.search.Decision;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
@@ -56,6 +57,7 @@ final class SyntheticAdminService implements AdminService {
   private static final int NODE_COUNT = 1000;
   private static final int GROUP_COUNT = 5000;
 
+  private volatile boolean isHotSiteIsolated;
   private final ClusterTopology topology =
       ClusterTopology.createUniform(SITE_COUNT, NODE_COUNT / SITE_COUNT);
   private final StoredRelation accounts =
@@ -87,6 +89,10 @@ final class SyntheticAdminService implements AdminService {
     return StorageKeys.createKey(accounts.keySpaceId(), KeyCodec.encode(groupIndex * 1000));
   }
 
+  void isolateHotSite() {
+    isHotSiteIsolated = true;
+  }
+
   @Override
   public ClusterOverview fetchOverview() {
     Map<SiteId, SiteReport> reports = new LinkedHashMap<>();
@@ -95,7 +101,9 @@ final class SyntheticAdminService implements AdminService {
           site,
           SiteReport.mergeReports(
               topology.getNodesOf(site).stream()
-                  .filter(node -> !node.equals(DEAD_NODE))
+                  .filter(
+                      node ->
+                          !node.equals(DEAD_NODE) && (!isHotSiteIsolated || site.equals(HOT_SITE)))
                   .map(this::createReport)
                   .toList()));
     }
@@ -110,7 +118,9 @@ final class SyntheticAdminService implements AdminService {
             readsPerSecond,
             readsPerSecond / 7.5,
             new DurationHistogram(Collections.nCopies(15, 9L), List.of()),
-            new DurationHistogram(Collections.nCopies(23, 9L), List.of()));
+            new DurationHistogram(Collections.nCopies(23, 9L), List.of()),
+            isHot ? 2 : 0,
+            isHot ? 12.0 : null);
     NodeStatus status =
         new NodeStatus(
             15,
@@ -129,7 +139,13 @@ final class SyntheticAdminService implements AdminService {
             List.of(),
             false);
     return new SiteReport(
-        List.of(new SiteReport.Node(node, status, isHot ? 0.7 : 0.1, load.computeSummary())),
+        List.of(
+            new SiteReport.Node(
+                node,
+                status,
+                isHot ? 0.7 : 0.1,
+                load.computeSummary(),
+                isHot ? Map.of(topology.getNode(DEAD_NODE).name(), 4321L) : Map.of())),
         load,
         topology.getSites().stream()
             .map(
@@ -249,6 +265,23 @@ final class SyntheticAdminService implements AdminService {
   @Override
   public List<JobRecord> listJobs() {
     throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "the system group is unavailable");
+  }
+
+  @Override
+  public void controlJob(long jobId, JobCommand command) {
+    throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "the system group is unavailable");
+  }
+
+  @Override
+  public List<CapacityPlan.Headroom> listHeadrooms() {
+    SiteId standby = topology.getSites().getFirst();
+    return List.of(
+        new CapacityPlan.Headroom(
+            HOT_SITE,
+            20_000,
+            new CapacityPlan.Limit(topology.getNodesOf(HOT_SITE).getFirst(), 62_000),
+            standby,
+            new CapacityPlan.Limit(topology.getNodesOf(standby).getFirst(), 18_000)));
   }
 
   @Override

@@ -22,6 +22,11 @@ public interface Metrics {
   /** Counts an error that was sent to a client. */
   default void countError(SqlState state) {}
 
+  /** Returns how many errors {@link #countError} has counted, if they are kept. */
+  default long readErrorCount() {
+    return 0;
+  }
+
   /** Publishes the result of {@code value}, which must not block, as the metric {@code name}. */
   default void registerGauge(String name, Supplier<Number> value) {}
 

@@ -18,6 +18,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.resource.Event;
 import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
+import dev.muro.exec.QueryMeasurement;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -486,13 +487,13 @@ public final class CompiledStatement implements PreparedStatement {
 
   /** Counts an execution in the metrics and in {@code muro.statements}. */
   public void recordExecution(
-      long elapsedNanos, long rowCount, @Nullable CompletableFuture<Long> wideAreaBytes) {
+      long elapsedNanos, long rowCount, @Nullable CompletableFuture<QueryMeasurement> measurement) {
     services
         .controls()
         .metrics()
         .recordDuration(
             isReadOnly() ? Timing.READ_STATEMENT : Timing.WRITE_STATEMENT, elapsedNanos);
-    getStatistics().recordExecution(elapsedNanos, rowCount, wideAreaBytes);
+    getStatistics().recordExecution(elapsedNanos, rowCount, measurement);
   }
 
   private StatementRegistry.Entry getStatistics() {

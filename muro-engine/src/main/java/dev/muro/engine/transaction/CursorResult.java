@@ -62,7 +62,7 @@ final class CursorResult implements StatementResult {
       statement.recordExecution(
           clock.getMonotonicNanos() - startedAtNanos,
           Math.max(rowCount, cursor.getAffectedRowCount()),
-          cursor.getWideAreaBytes());
+          cursor.getMeasurement());
     }
   }
 }

@@ -4,7 +4,6 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.LedgerAccount;
-import dev.muro.exec.operator.Counter;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.OutputLog;
@@ -207,11 +206,6 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   /** Completes after {@link #close}, once all nodes have answered or are lost. */
   public CompletableFuture<ExecutionActuals> getActuals() {
     return actuals;
-  }
-
-  /** Completes with the bytes that crossed the wide area, after {@link #close}. */
-  public CompletableFuture<Long> getWideAreaBytes() {
-    return actuals.thenApply(result -> result.counters().sum(Counter.WIDE_AREA_BYTES));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.muro.planner.workload;
 
 import dev.muro.common.Bytes;
 import dev.muro.cost.Cost;
+import dev.muro.exec.QueryMeasurement;
 import dev.muro.planner.PlanExplainer;
 import dev.muro.planner.StatementPlan;
 import dev.muro.sql.parser.StatementText;
@@ -16,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The statistics of the statements that one gateway has executed, by fingerprint. Thread-safe. */
@@ -45,6 +47,9 @@ public final class StatementRegistry {
     private volatile @Nullable RecordedStatement firstStatement;
     private volatile boolean isEvicted;
 
+    /** Empty until the latest plan has had a distributed execution. */
+    private volatile Supplier<List<String>> measuredPlan = List::of;
+
     /** Weak, since only the statement cache accounts for the memory of plans. */
     private volatile WeakReference<@Nullable StatementPlan> latestPlan = new WeakReference<>(null);
 
@@ -61,6 +66,7 @@ public final class StatementRegistry {
     public void recordPlan(StatementText text, List<SqlType> parameterTypes, StatementPlan plan) {
       predicted = plan.getPhysicalPlan().getCost();
       latestPlan = new WeakReference<>(plan);
+      measuredPlan = List::of;
       EvaluationContext evaluation = plan.getPlannedEvaluation();
       Bytes encoded =
           plan.isAnalyticQuery() && evaluation != null
@@ -84,20 +90,27 @@ public final class StatementRegistry {
       }
     }
 
-    /** Counts one execution; {@code measuredBytes} is null unless it was distributed. */
+    /** Counts one execution; {@code measurement} is null unless it was distributed. */
     public void recordExecution(
-        long nanos, long rows, @Nullable CompletableFuture<Long> measuredBytes) {
+        long nanos, long rows, @Nullable CompletableFuture<QueryMeasurement> measurement) {
       executionCount.increment();
       elapsedNanos.add(nanos);
       rowCount.add(rows);
-      if (measuredBytes != null) {
+      if (measurement != null) {
         var _ =
-            measuredBytes.thenAccept(
-                bytes -> {
-                  wideAreaBytes.add(bytes);
+            measurement.thenAccept(
+                measured -> {
+                  measuredPlan = measured.planFormatter();
+                  wideAreaBytes.add(measured.wideAreaBytes());
                   measuredCount.increment();
                 });
       }
+    }
+
+    private List<String> describePlan() {
+      List<String> measured = measuredPlan.get();
+      StatementPlan plan = latestPlan.get();
+      return !measured.isEmpty() || plan == null ? measured : PlanExplainer.formatEstimates(plan);
     }
 
     private StatementSummary summarize() {
@@ -130,15 +143,14 @@ public final class StatementRegistry {
   }
 
   /**
-   * Returns the operators of the latest plan of {@code fingerprint}, or nothing if it is no longer
-   * cached.
+   * Returns the operators of the latest plan of {@code fingerprint}, with the measurements of its
+   * latest distributed execution, or nothing if it is no longer cached.
    */
   public List<String> explainLatestPlan(long fingerprint) {
     return entriesByText.values().stream()
         .filter(entry -> computeFingerprint(entry.normalizedText) == fingerprint)
         .findFirst()
-        .map(entry -> entry.latestPlan.get())
-        .map(PlanExplainer::formatEstimates)
+        .map(Entry::describePlan)
         .orElse(List.of());
   }
 

@@ -4,6 +4,7 @@ import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.common.Clock;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.replica.GroupRoute;
@@ -39,6 +40,9 @@ final class ConsoleApi {
   /** The same for results that are large or come from the system group. */
   private static final Duration MAX_AGE_OF_COSTLY_RESULT = Duration.ofSeconds(4);
 
+  /** The allocator's curves change no more often. */
+  private static final Duration MAX_AGE_OF_PREDICTION = Duration.ofSeconds(10);
+
   private static final int PAGE_ROW_COUNT = 50;
   private static final int MAX_SESSION_COUNT = 1000;
   private static final int MAX_STATEMENTS_PER_NODE = 50;
@@ -57,7 +61,11 @@ final class ConsoleApi {
       boolean includesIdle,
       int processId,
       long startMicros,
-      boolean terminates) {}
+      long transactionStartMicros,
+      long queryStartMicros,
+      boolean terminates,
+      long jobId,
+      String command) {}
 
   record Identity(String user, boolean isSuperuser, String nodeName) {}
 
@@ -68,7 +76,9 @@ final class ConsoleApi {
   private final CachedResult<List<FragmentView.Part>> fragments;
   private final CachedResult<List<MoveRecord>> moves;
   private final CachedResult<Gathered<List<ConsoleRows.Statement>>> statements;
+  private final CachedResult<Gathered<List<ConsoleRows.Statement>>> allStatements;
   private final CachedResult<ConsoleRows.Jobs> jobs;
+  private final CachedResult<List<ConsoleRows.Headroom>> headrooms;
 
   ConsoleApi(AdminService admin, ConsoleLogins logins, String nodeName, Clock clock) {
     this.admin = admin;
@@ -79,14 +89,27 @@ final class ConsoleApi {
         new CachedResult<>(clock, MAX_AGE, () -> ConsoleRows.Jobs.describeJobs(admin.listJobs()));
     fragments = new CachedResult<>(clock, MAX_AGE_OF_COSTLY_RESULT, admin::listFragments);
     moves = new CachedResult<>(clock, MAX_AGE_OF_COSTLY_RESULT, () -> admin.listMoves().reversed());
-    statements =
+    statements = cacheStatements(clock, MAX_STATEMENTS_PER_NODE);
+    allStatements = cacheStatements(clock, Integer.MAX_VALUE);
+    headrooms =
         new CachedResult<>(
             clock,
-            MAX_AGE_OF_COSTLY_RESULT,
+            MAX_AGE_OF_PREDICTION,
             () ->
-                admin
-                    .listStatementsBySite(MAX_STATEMENTS_PER_NODE)
-                    .mapValue(ConsoleRows.Statement::mergeSites));
+                admin.listHeadrooms().stream()
+                    .map(row -> ConsoleRows.Headroom.describeHeadroom(row, admin.getTopology()))
+                    .toList());
+  }
+
+  private CachedResult<Gathered<List<ConsoleRows.Statement>>> cacheStatements(
+      Clock clock, int maxCountPerNode) {
+    return new CachedResult<>(
+        clock,
+        MAX_AGE_OF_COSTLY_RESULT,
+        () ->
+            admin
+                .listStatementsBySite(maxCountPerNode)
+                .mapValue(ConsoleRows.Statement::mergeSites));
   }
 
   /**
@@ -104,12 +127,12 @@ final class ConsoleApi {
         if (!viewer.isSuperuser()) {
           throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "this page needs a superuser");
         }
-        yield handleSuperuserRequest(name, arguments);
+        yield handleSuperuserRequest(name, arguments, viewer);
       }
     };
   }
 
-  private Object handleSuperuserRequest(String name, Arguments arguments) {
+  private Object handleSuperuserRequest(String name, Arguments arguments, Viewer viewer) {
     return switch (name) {
       case "overview" -> overview.getValue().omitNodes();
       case "nodes" -> overview.getValue().nodes();
@@ -122,11 +145,13 @@ final class ConsoleApi {
                   listMoves(arguments), ConsoleRows.Move::formatSearchText, arguments.filter()),
               arguments.offset(),
               PAGE_ROW_COUNT);
-      case "statements" ->
-          statements.getValue().mapValue(rows -> cutPage(rows, 0, MAX_STATEMENT_COUNT).rows());
+      case "statements" -> listStatements(arguments.filter());
       case "plan" ->
           admin.explainStatement(parseFingerprint(arguments.fingerprint()), arguments.site());
       case "jobs" -> jobs.getValue();
+      case "job" -> controlJob(arguments, viewer);
+      case "capacity" -> headrooms.getValue();
+      case "leader" -> describeLeader(arguments);
       default ->
           throw new MuroException(
               SqlState.UNDEFINED_OBJECT, "the console has no request \"" + name + "\"");
@@ -145,25 +170,51 @@ final class ConsoleApi {
         .toList();
   }
 
+  /** A {@code filter} searches all statements of all nodes, and not only their costliest. */
+  private Gathered<List<ConsoleRows.Statement>> listStatements(String filter) {
+    return (filter.isBlank() ? statements : allStatements)
+        .getValue()
+        .mapValue(
+            rows ->
+                cutPage(
+                        filterRows(rows, ConsoleRows.Statement::formatSearchText, filter),
+                        0,
+                        MAX_STATEMENT_COUNT)
+                    .rows());
+  }
+
   /** Returns the moves of the fragment {@code fragmentId}, or all if that is empty. */
   private List<ConsoleRows.Move> listMoves(Arguments arguments) {
     Stream<MoveRecord> selected = moves.getValue().stream();
     if (!arguments.fragmentId().isEmpty()) {
-      FragmentView.Part fragment =
-          fragments.getValue().stream()
-              .filter(
-                  part ->
-                      FragmentView.formatFragmentId(part.segment().span())
-                          .equals(arguments.fragmentId()))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new MuroException(
-                          SqlState.UNDEFINED_OBJECT,
-                          "this fragment was merged, rewritten or dropped; select it again under Tables"));
+      FragmentView.Part fragment = findFragment(arguments.fragmentId());
       selected = selected.filter(move -> move.concernsFragment(fragment));
     }
     return selected.map(move -> ConsoleRows.Move.describeMove(move, admin.getTopology())).toList();
+  }
+
+  private ConsoleRows.Leader describeLeader(Arguments arguments) {
+    NodeId leader = findFragment(arguments.fragmentId()).segment().route().leader();
+    return new ConsoleRows.Leader(
+        admin.getTopology().getNode(leader).name(),
+        listMoves(arguments).stream()
+            .filter(move -> move.state() == MoveRecord.State.DONE)
+            .map(ConsoleRows.Move::target)
+            .filter(Objects::nonNull)
+            .map(ConsoleRows.Move.Target::leader)
+            .findFirst()
+            .orElse(null));
+  }
+
+  private FragmentView.Part findFragment(String fragmentId) {
+    return fragments.getValue().stream()
+        .filter(part -> FragmentView.formatFragmentId(part.segment().span()).equals(fragmentId))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "this fragment was merged, rewritten or dropped; select it again under Tables"));
   }
 
   /** Asks only the groups of one page for their sizes. */
@@ -185,7 +236,10 @@ final class ConsoleApi {
     return String.join(
         " ",
         part.relation().formatPredicate(part.segment().span()),
-        admin.getTopology().getNode(route.leader()).name(),
+        String.join(", ", part.relation().columnNames()),
+        route.descriptor().voters().stream()
+            .map(node -> admin.getTopology().getNode(node).name())
+            .collect(Collectors.joining(" ")),
         Long.toString(route.getGroupId().value()));
   }
 
@@ -217,13 +271,59 @@ final class ConsoleApi {
         Integer.toString(activity.processId()),
         activity.user(),
         activity.applicationName(),
-        activity.state(),
+        session.blockerIds().isEmpty()
+            ? activity.state()
+            : "blocked by "
+                + session.blockerIds().stream()
+                    .map(String::valueOf)
+                    .collect(Collectors.joining(", "))
+                + " on "
+                + Objects.toString(session.awaitedRelation(), ""),
         activity.query(),
         Objects.toString(activity.clientAddress(), ""),
         Objects.toString(session.nodeName(), ""));
   }
 
-  /** Returns false if the session has ended. A restarted node reuses its process identifiers. */
+  /**
+   * Returns whether the session still runs what the viewer has seen: the transaction that is to be
+   * terminated, or the statement that is to be cancelled. A restarted node reuses its process
+   * identifiers.
+   */
+  private static boolean isShownActivity(ClientSession.Activity activity, Arguments arguments) {
+    return activity.startMicros() == arguments.startMicros()
+        && (arguments.terminates()
+            ? Objects.requireNonNullElse(activity.transactionStartMicros(), 0L)
+                == arguments.transactionStartMicros()
+            : Objects.requireNonNullElse(activity.queryStartMicros(), 0L)
+                == arguments.queryStartMicros());
+  }
+
+  private boolean controlJob(Arguments arguments, Viewer viewer) {
+    AdminService.JobCommand command =
+        Stream.of(AdminService.JobCommand.values())
+            .filter(value -> value.name().equalsIgnoreCase(arguments.command()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new MuroException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "command is \""
+                            + arguments.command()
+                            + "\" but must be pause, resume or cancel"));
+    logins.recordEvent(
+        "console_job",
+        viewer,
+        Map.of(
+            "job_id",
+            Long.toString(arguments.jobId()),
+            "command",
+            command.name().toLowerCase(Locale.ROOT)));
+    admin.controlJob(arguments.jobId(), command);
+    jobs.discardValue();
+    return true;
+  }
+
+  /** Returns false if the session has ended, or has gone on to other work. */
   private boolean signalSession(Arguments arguments, Viewer viewer) {
     int processId = arguments.processId();
     boolean terminates = arguments.terminates();
@@ -238,7 +338,7 @@ final class ConsoleApi {
       throw new MuroException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal PID " + processId);
     }
-    if (target.filter(activity -> activity.startMicros() == arguments.startMicros()).isEmpty()) {
+    if (target.filter(activity -> isShownActivity(activity, arguments)).isEmpty()) {
       return false;
     }
     logins.recordEvent(

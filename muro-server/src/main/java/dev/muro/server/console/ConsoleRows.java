@@ -5,7 +5,9 @@ import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.moves.MoveSubject;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.MoveLatency;
 import dev.muro.backup.RecoveryPoints;
 import dev.muro.common.ClusterTopology;
 import dev.muro.jobs.JobError;
@@ -74,6 +76,7 @@ final class ConsoleRows {
       String reason,
       double predictedGain,
       @Nullable Double realizedGain,
+      @Nullable MoveLatency latency,
       long copiedBytes,
       long startMillis,
       @Nullable Long endMillis,
@@ -104,6 +107,7 @@ final class ConsoleRows {
           decision.reason(),
           decision.predictedGain(),
           move.realizedGain(),
+          move.latency(),
           move.copiedBytes(),
           move.startedAtNanos() / 1_000_000,
           toMillis(move.finishedAtNanos()),
@@ -137,6 +141,11 @@ final class ConsoleRows {
       double predictedMillis,
       @Nullable Long meanWideAreaBytes,
       List<String> siteNames) {
+    /** Returns the text that a filter searches. */
+    String formatSearchText() {
+      return String.join(" ", fingerprint, query, siteNames.getFirst());
+    }
+
     /** Returns the statements with the most time first. */
     static List<Statement> mergeSites(Map<String, List<StatementSummary>> summariesBySite) {
       Map<Long, Map<String, StatementSummary>> byFingerprint = new HashMap<>();
@@ -167,6 +176,35 @@ final class ConsoleRows {
               .sorted(Comparator.comparingLong(entry -> -entry.getValue().elapsedNanos()))
               .map(Map.Entry::getKey)
               .toList());
+    }
+  }
+
+  /** A fragment's leader, and the one that its last move chose; null if no move did. */
+  record Leader(String nodeName, @Nullable String chosenNodeName) {}
+
+  /** See {@link CapacityPlan.Headroom}. */
+  record Headroom(
+      String siteName,
+      double operationsPerSecond,
+      @Nullable Limit limit,
+      @Nullable String standbyName,
+      @Nullable Limit standbyLimit) {
+    record Limit(String nodeName, double operationsPerSecond) {}
+
+    static Headroom describeHeadroom(CapacityPlan.Headroom row, ClusterTopology topology) {
+      return new Headroom(
+          topology.getSiteName(row.site()),
+          row.operationsPerSecond(),
+          describeLimit(row.limit(), topology),
+          row.standby() == null ? null : topology.getSiteName(row.standby()),
+          describeLimit(row.standbyLimit(), topology));
+    }
+
+    private static @Nullable Limit describeLimit(
+        CapacityPlan.@Nullable Limit limit, ClusterTopology topology) {
+      return limit == null
+          ? null
+          : new Limit(topology.getNode(limit.node()).name(), limit.operationsPerSecond());
     }
   }
 

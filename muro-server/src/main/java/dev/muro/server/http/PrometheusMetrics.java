@@ -119,6 +119,12 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     getErrorCounter(state).increment();
   }
 
+  @Override
+  public long readErrorCount() {
+    return (long)
+        registry.find("muro.errors").counters().stream().mapToDouble(Counter::count).sum();
+  }
+
   private Counter getErrorCounter(SqlState state) {
     return registry.counter("muro.errors", "sqlstate", state.getCode());
   }

@@ -2,6 +2,7 @@ package dev.muro.server.status;
 
 import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.MoveRecord;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.common.ClusterTopology;
 import dev.muro.jobs.JobRecord;
 import dev.muro.planner.workload.StatementSummary;
@@ -56,6 +57,19 @@ public interface AdminService {
   boolean signalSession(int processId, boolean terminates);
 
   List<JobRecord> listJobs();
+
+  /** What an operator can do to a job. */
+  enum JobCommand {
+    PAUSE,
+    RESUME,
+    CANCEL
+  }
+
+  /** Fails as the procedures {@code pause_job}, {@code resume_job} and {@code cancel_job} do. */
+  void controlJob(long jobId, JobCommand command);
+
+  /** Asks the allocator how far the rate of each site with requests can rise. */
+  List<CapacityPlan.Headroom> listHeadrooms();
 
   ClusterTopology getTopology();
 }

@@ -26,6 +26,11 @@ public final class CachedResult<T> {
     return getValueSince(Instant.EPOCH);
   }
 
+  /** Makes the next caller compute a new result. */
+  public void discardValue() {
+    last = null;
+  }
+
   /** As {@link #getValue}, for a computation that also began no earlier than {@code minStart}. */
   T getValueSince(Instant minStart) {
     Computation<T> result = last;

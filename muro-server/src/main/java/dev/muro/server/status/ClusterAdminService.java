@@ -3,6 +3,7 @@ package dev.muro.server.status;
 import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.StoredRelation;
 import dev.muro.allocator.moves.MoveRecord;
+import dev.muro.allocator.search.CapacityPlan;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
@@ -166,6 +167,20 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
   @Override
   public List<JobRecord> listJobs() {
     return data.backups().describeJobs();
+  }
+
+  @Override
+  public void controlJob(long jobId, JobCommand command) {
+    switch (command) {
+      case PAUSE -> data.jobs().pauseJob(jobId);
+      case RESUME -> data.jobs().resumeJob(jobId);
+      case CANCEL -> data.jobs().cancelJob(jobId);
+    }
+  }
+
+  @Override
+  public List<CapacityPlan.Headroom> listHeadrooms() {
+    return Futures.await(data.allocatorControl().listHeadrooms());
   }
 
   @Override

@@ -19,6 +19,18 @@ final class ClusterProblems {
   /** Returns the critical problems first. */
   static List<Problem> listProblems(int unavailableGroupCount, List<Site> sites, List<Node> nodes) {
     List<Problem> problems = new ArrayList<>();
+    List<Site> answeringSites = sites.stream().filter(site -> site.reachableCount() > 0).toList();
+    if (answeringSites.size() == 1 && sites.size() > 2) {
+      String name = answeringSites.getFirst().name();
+      problems.add(
+          new Problem(
+              true,
+              name,
+              null,
+              "This site, "
+                  + name
+                  + ", is cut off: no other site answers, so their state is unknown."));
+    }
     if (unavailableGroupCount > 0) {
       problems.add(
           new Problem(

@@ -1,5 +1,6 @@
 package dev.muro.server.status;
 
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.Codec;
 import dev.muro.common.IdlePolling;
 import dev.muro.common.NodeId;
@@ -25,6 +26,8 @@ final class LoadService {
       long cpuNanos,
       DurationHistogram reads,
       DurationHistogram commits,
+      DurationHistogram admissionWaits,
+      long errorCount,
       Map<NodeId, Long> sentBytes) {}
 
   /** The load between the last two samples. */
@@ -72,7 +75,16 @@ final class LoadService {
                 0,
                 1),
             new ClientLoad(
-                reads.sumCounts() / seconds, commits.sumCounts() / seconds, reads, commits),
+                reads.sumCounts() / seconds,
+                commits.sumCounts() / seconds,
+                reads,
+                commits,
+                reportsDetails() ? (end.errorCount() - start.errorCount()) / seconds : 0,
+                reportsDetails()
+                    ? end.admissionWaits()
+                        .subtractCounts(start.admissionWaits())
+                        .computeQuantileMillis(0.99)
+                    : null),
             SiteReport.Link.mergeByTarget(
                 links.stream()
                     .map(
@@ -99,8 +111,13 @@ final class LoadService {
             status.getSelf(),
             status.describeNode(false),
             last.cpuUtilization(),
-            last.load().computeSummary());
+            last.load().computeSummary(),
+            reportsDetails() ? status.mapFollowerLags() : Map.of());
     return new SiteReport(List.of(node), last.load(), last.links());
+  }
+
+  private boolean reportsDetails() {
+    return peers.topology().isActive(ClusterFeature.LOAD_DETAILS);
   }
 
   private Sample takeSample(List<LinkStatistics> links) {
@@ -110,6 +127,8 @@ final class LoadService {
         IdlePolling.readWorkNanos(),
         metrics.readHistogram(Timing.READ_STATEMENT),
         metrics.readHistogram(Timing.COMMIT),
+        metrics.readHistogram(Timing.ADMISSION_WAIT),
+        metrics.readErrorCount(),
         links.stream().collect(Collectors.toMap(LinkStatistics::peer, LoadService::sumSentBytes)));
   }
 

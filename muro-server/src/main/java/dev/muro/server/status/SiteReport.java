@@ -1,9 +1,11 @@
 package dev.muro.server.status;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +16,14 @@ public record SiteReport(List<Node> nodes, ClientLoad load, List<Link> links) {
    * One node's own part.
    *
    * @param cpuUtilization the busy fraction of its cores, without idle polling
+   * @param followerLagEntries by node name, the most entries that it lacks of a group led here
    */
   public record Node(
-      NodeId id, NodeStatus status, double cpuUtilization, ClientLoad.Summary load) {}
+      NodeId id,
+      NodeStatus status,
+      double cpuUtilization,
+      ClientLoad.Summary load,
+      @AddedField Map<String, Long> followerLagEntries) {}
 
   /**
    * The traffic to another site.

@@ -20,7 +20,9 @@ import dev.muro.replica.GroupStatus;
 import dev.muro.replica.host.ReplicaManager;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -114,7 +116,7 @@ public final class StatusService {
         replicas.getBlockedGroups().size(),
         routes.size(),
         countReachableGroups(routes),
-        ledGroups.stream().mapToLong(this::computeReplicationLag).max().orElse(0),
+        mapFollowerLags().values().stream().max(Long::compare).orElse(0L),
         replicas.getReplicas().stream()
             .mapToLong(replica -> replica.getLastIndex() - replica.getAppliedIndex())
             .max()
@@ -137,13 +139,24 @@ public final class StatusService {
             .count();
   }
 
-  private long computeReplicationLag(GroupStatus group) {
-    long lastIndex =
-        requireNonNull(replicas.findReplica(group.descriptor().groupId())).getLastIndex();
-    return group.followers().stream()
-        .filter(follower -> group.descriptor().voters().contains(follower.node()))
-        .mapToLong(follower -> lastIndex - follower.matchIndex())
-        .max()
-        .orElse(0);
+  /** Returns the most entries that each lagging voter lacks, by name. Confined to the node loop. */
+  Map<String, Long> mapFollowerLags() {
+    Map<String, Long> lags = new TreeMap<>();
+    for (GroupStatus group : replicas.getAdmin().getLedGroups()) {
+      long lastIndex =
+          requireNonNull(replicas.findReplica(group.descriptor().groupId())).getLastIndex();
+      group.followers().stream()
+          .filter(
+              follower ->
+                  group.descriptor().voters().contains(follower.node())
+                      && follower.matchIndex() < lastIndex)
+          .forEach(
+              follower ->
+                  lags.merge(
+                      topology.getNode(follower.node()).name(),
+                      lastIndex - follower.matchIndex(),
+                      Math::max));
+    }
+    return lags;
   }
 }

@@ -2,7 +2,7 @@
 
 /**
  * @typedef {{readsPerSecond: number, commitsPerSecond: number, readP99Millis: number | null,
- *   commitP99Millis: number | null}} Load
+ *   commitP99Millis: number | null, errorsPerSecond: number, admissionWaitP99Millis: number | null}} Load
  * @typedef {{name: string, nodeCount: number, reachableCount: number, leaderCount: number,
  *   replicaCount: number, cpuUtilization: number, load: Load}} Site
  * @typedef {{fromSite: string, toSite: string, rttMillis: number | null, bytesPerSecond: number}} Link
@@ -11,7 +11,8 @@
  *   links: Link[], problems: Problem[]}} Overview
  * @typedef {{replicaCount: number, leaderCount: number, recoveringCount: number, blockedCount: number,
  *   replicationLagEntries: number, diskSpace: string, health: string, heapUsedBytes: number}} NodeStatus
- * @typedef {{status: NodeStatus, cpuUtilization: number, load: Load}} NodeReport
+ * @typedef {{status: NodeStatus, cpuUtilization: number, load: Load,
+ *   followerLagEntries: Record<string, number>}} NodeReport
  * @typedef {{name: string, site: string, memberState: string, report: NodeReport | null}} Member
  * @typedef {{name: string, ownerName: string | null, fragmentCount: number, columnGroupCount: number,
  *   minCopyCount: number, maxCopyCount: number, leaderCountsBySite: Record<string, number>}} Table
@@ -21,7 +22,11 @@
  *   subject: {relationNames: string, rowRanges: string} | null,
  *   target: {leader: string, copies: string[]} | null, reason: string, predictedGain: number,
  *   realizedGain: number | null, copiedBytes: number, startMillis: number, endMillis: number | null,
- *   failure: string}} Move
+ *   failure: string, latency: {beforeMillis: number, afterMillis: number} | null}} Move
+ * @typedef {{nodeName: string, chosenNodeName: string | null}} Leader
+ * @typedef {{nodeName: string, operationsPerSecond: number}} Limit
+ * @typedef {{siteName: string, operationsPerSecond: number, limit: Limit | null, standbyName: string | null,
+ *   standbyLimit: Limit | null}} Headroom
  * @typedef {{fingerprint: string, query: string, callCount: number, rowCount: number, totalMillis: number,
  *   predictedMillis: number, meanWideAreaBytes: number | null, siteNames: string[]}} Statement
  * @typedef {{processId: number, user: string, applicationName: string, clientAddress: string | null,
@@ -36,10 +41,11 @@
  * @typedef {{login: string, logout: boolean, identity: Identity, overview: Overview, nodes: Member[],
  *   tables: Gathered<Table[]>, fragments: Gathered<Page<Fragment>>, moves: Page<Move>,
  *   statements: Gathered<Statement[]>, plan: string[], sessions: Gathered<Page<Session>>,
- *   signal: boolean, jobs: Jobs}} Results
+ *   signal: boolean, jobs: Jobs, job: boolean, capacity: Headroom[], leader: Leader}} Results
  * @typedef {{user?: string, password?: string, table?: string, site?: string, fingerprint?: string,
  *   filter?: string, offset?: number, includesIdle?: boolean, processId?: number,
- *   fragmentId?: string, startMicros?: number, terminates?: boolean}} Arguments
+ *   fragmentId?: string, startMicros?: number, transactionStartMicros?: number, queryStartMicros?: number,
+ *   terminates?: boolean, jobId?: number, command?: string}} Arguments
  */
 
 /**

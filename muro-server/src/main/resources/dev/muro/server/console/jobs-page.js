@@ -9,6 +9,27 @@ import { formatAge, formatMillis } from "./format.js";
 /** @type {Record<string, Severity | undefined>} */
 const SEVERITIES = { running: "info", succeeded: "good", failed: "critical", cancelled: "neutral" };
 
+/**
+ * @param {Job} job
+ * @param {"Pause" | "Resume" | "Cancel"} command
+ */
+function createJobButton(job, command) {
+  const onclick = () => {
+    if (command !== "Cancel" || confirm(`Cancel the ${job.kind} job ${job.name}?`)) {
+      callApi("job", { jobId: job.id, command }).then(
+        () => dispatchEvent(new HashChangeEvent("hashchange")),
+        (error) => alert(error.message),
+      );
+    }
+  };
+  return createElement("button", { onclick }, command);
+}
+
+/** @param {Job} job */
+function describeState(job) {
+  return job.state === "running" && job.error !== null ? "stalled" : job.state;
+}
+
 /** @type {Column<Job>[]} */
 const COLUMNS = [
   { title: "Job", getValue: (job) => String(job.id) },
@@ -21,13 +42,15 @@ const COLUMNS = [
   },
   {
     title: "State",
-    getValue: (job) => job.state,
-    renderCell: (job) => createBadge(job.state, SEVERITIES[job.state] ?? "warning"),
+    getValue: describeState,
+    renderCell: (job) => createBadge(describeState(job), SEVERITIES[describeState(job)] ?? "warning"),
   },
   {
     title: "Progress",
     getValue: (job) => job.fractionCompleted,
-    renderCell: (job) => createBar(job.fractionCompleted),
+    // An archive has no end.
+    renderCell: (job) =>
+      job.kind === "archive" && job.fractionCompleted === 1 ? "–" : createBar(job.fractionCompleted),
   },
   defineNumberColumn(
     "Started",
@@ -35,6 +58,15 @@ const COLUMNS = [
     (millis) => `${formatAge(millis)} ago`,
   ),
   defineNumberColumn("Duration", (job) => (job.endMillis ?? getNowMillis()) - job.startMillis, formatMillis),
+  {
+    title: "Actions",
+    className: "number",
+    renderCell: (job) =>
+      (job.state === "running" || job.state === "paused") && [
+        createJobButton(job, job.state === "running" ? "Pause" : "Resume"),
+        createJobButton(job, "Cancel"),
+      ],
+  },
 ];
 
 export async function loadJobs() {

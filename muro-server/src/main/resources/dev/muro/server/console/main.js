@@ -3,6 +3,7 @@
 /** @import {Identity} from "./api.js" */
 /** @import {Child} from "./dom.js" */
 import { callApi, hasToken, LoginError, storeToken } from "./api.js";
+import { loadCapacity } from "./capacity-page.js";
 import { createElement, createNote, setChildren } from "./dom.js";
 import { loadJobs } from "./jobs-page.js";
 import { loadMoves } from "./moves-page.js";
@@ -29,6 +30,7 @@ const SCROLLING_ELEMENTS = ".data-table, pre";
 const PAGES = [
   { name: "overview", title: "Overview", loadPage: loadOverview },
   { name: "nodes", title: "Nodes", loadPage: loadNodes },
+  { name: "capacity", title: "Capacity", loadPage: loadCapacity },
   { name: "tables", title: "Tables", loadPage: loadTables },
   { name: "moves", title: "Moves", loadPage: loadMoves },
   { name: "statements", title: "Statements", loadPage: loadStatements },

@@ -1,4 +1,4 @@
-/** @import {Move} from "./api.js" */
+/** @import {Leader, Move} from "./api.js" */
 /** @import {Column} from "./data-table.js" */
 /** @import {Severity} from "./dom.js" */
 import { callApi, getNowMillis } from "./api.js";
@@ -46,6 +46,12 @@ const COLUMNS = [
   { title: "Predicted gain", className: "number", renderCell: (move) => formatNumber(move.predictedGain) },
   { title: "Realized gain", className: "number", renderCell: (move) => formatNumber(move.realizedGain) },
   {
+    title: "Measured latency",
+    className: "number",
+    renderCell: ({ latency }) =>
+      latency ? `${formatMillis(latency.beforeMillis)} → ${formatMillis(latency.afterMillis)}` : "–",
+  },
+  {
     title: "Copied",
     className: "number",
     renderCell: (move) => [
@@ -55,15 +61,29 @@ const COLUMNS = [
   },
 ];
 
+/** @param {Leader} leader */
+function renderLeader({ nodeName, chosenNodeName }) {
+  if (nodeName === chosenNodeName) {
+    return false;
+  }
+  const cause =
+    chosenNodeName === null
+      ? "No move has chosen it: it was elected, or it led the group that this one was split from."
+      : `The last move chose ${chosenNodeName}, which has since failed or handed over.`;
+  return createElement("div", "alert info", `${nodeName} leads this fragment now. ${cause}`);
+}
+
 export async function loadMoves() {
   const fragmentId = getParameter("fragment");
   const page = await callApi("moves", { fragmentId, ...getListArguments() });
+  const leader = fragmentId !== "" && (await callApi("leader", { fragmentId }));
   return () => [
     fragmentId !== "" && createLink(formatRoute("moves"), "← All moves"),
+    leader && renderLeader(leader),
     createCard(
       fragmentId ? "Changes of this fragment's keys, newest first" : "Changes of the layout, newest first",
       createNote(
-        "A gain is the fall of the cost model's score per second: as predicted, and under the traffic that followed the move. A group without moves has the nodes of the group that it was split from.",
+        "A gain is the fall of the cost model's score per second: as predicted, and under the traffic that followed the move. The latency is the mean of the group's sampled requests before and after it.",
       ),
       renderPage(COLUMNS, page, "Nothing has moved yet."),
     ),

@@ -30,8 +30,11 @@ function getUrgency(node) {
   return ["good", "warning", "critical"].indexOf(describeState(node)[1]);
 }
 
-/** @type {Column<Member>[]} */
-const COLUMNS = [
+/**
+ * @param {Map<string, number>} lagsByName as the leaders report them, also of nodes that do not answer
+ * @returns {Column<Member>[]}
+ */
+const defineColumns = (lagsByName) => [
   { title: "Node", getValue: (node) => node.name },
   { title: "Site", getValue: (node) => node.site },
   {
@@ -46,17 +49,24 @@ const COLUMNS = [
   },
   defineNumberColumn("Reads/s", (node) => node.report?.load.readsPerSecond),
   defineNumberColumn("Commits/s", (node) => node.report?.load.commitsPerSecond),
+  defineNumberColumn("Errors/s", (node) => node.report?.load.errorsPerSecond),
   defineNumberColumn("Read p99", (node) => node.report?.load.readP99Millis, formatMillis),
   defineNumberColumn("Commit p99", (node) => node.report?.load.commitP99Millis, formatMillis),
   defineNumberColumn("Leaders", (node) => node.report?.status.leaderCount),
   defineNumberColumn("Copies", (node) => node.report?.status.replicaCount),
-  defineNumberColumn("Lag in entries", (node) => node.report?.status.replicationLagEntries),
+  defineNumberColumn("Lag in entries", (node) => lagsByName.get(node.name) ?? (node.report && 0)),
   defineNumberColumn("Heap", (node) => node.report?.status.heapUsedBytes, formatBytes),
 ];
 
 export async function loadNodes() {
   const nodes = (await callApi("nodes")).sort((first, second) => getUrgency(second) - getUrgency(first));
+  /** @type {Map<string, number>} */
+  const lagsByName = new Map();
+  for (const [name, lag] of nodes.flatMap((node) => Object.entries(node.report?.followerLagEntries ?? {}))) {
+    lagsByName.set(name, Math.max(lag, lagsByName.get(name) ?? 0));
+  }
+  const columns = defineColumns(lagsByName);
   return () => [
-    createCard("Members, those with problems first", renderList(COLUMNS, filterRows(COLUMNS, nodes), "")),
+    createCard("Members, those with problems first", renderList(columns, filterRows(columns, nodes), "")),
   ];
 }

@@ -38,11 +38,14 @@ function renderOverview(overview) {
     (first, second) => sumOperations(second.load) - sumOperations(first.load),
   );
   const topRate = sumOperations(sites[0].load);
-  const otherMeanRate = (sumOperations(overview.load) - topRate) / (sites.length - 1);
-  const hotSite = topRate >= Math.max(1, HOT_LOAD_FACTOR * otherMeanRate) ? sites[0] : undefined;
+  const otherSiteCount = sites.filter((site) => site.reachableCount > 0).length - 1;
+  const otherMeanRate = (sumOperations(overview.load) - topRate) / otherSiteCount;
+  const hotSite =
+    otherSiteCount > 0 && topRate >= Math.max(1, HOT_LOAD_FACTOR * otherMeanRate) ? sites[0] : undefined;
   const selectedName = getParameter("site");
   return [
     ...renderProblems(overview.problems),
+    ...renderJobProblems(),
     renderTiles(overview, hotSite),
     createElement(
       "div",
@@ -100,6 +103,21 @@ function renderProblems(problems) {
   ];
 }
 
+/** An unfinished job with an error is retried, but may never succeed. */
+function renderJobProblems() {
+  return (latestJobs?.jobs ?? [])
+    .filter((job) => job.endMillis === null && job.error !== null)
+    .slice(0, MAX_PROBLEM_COUNT)
+    .map((job) =>
+      createElement(
+        "div",
+        "alert warning",
+        `The ${job.kind} job ${job.name} is stalled: ${job.error}`,
+        createLink(formatRoute("jobs"), "Show jobs"),
+      ),
+    );
+}
+
 /**
  * @param {Overview} overview
  * @param {Site | undefined} hotSite
@@ -147,6 +165,12 @@ function renderTiles({ sites, load, groupCount }, hotSite) {
       formatRoute("sessions"),
     ),
     createTile(
+      "Errors",
+      `${formatNumber(load.errorsPerSecond)}/s`,
+      "Sent to clients, with refusals",
+      formatRoute("nodes", { sort: "Errors/s" }),
+    ),
+    createTile(
       "Last backup",
       latestJobs ? backupAge : "–",
       latestJobs
@@ -163,6 +187,9 @@ function renderTiles({ sites, load, groupCount }, hotSite) {
  * @returns {Column<Site>[]}
  */
 function defineSiteColumns(overview, hotSite) {
+  /** @type {typeof defineNumberColumn<Site>} The figures of a site that does not answer are unknown. */
+  const defineFigure = (title, getNumber, formatValue) =>
+    defineNumberColumn(title, (site) => (site.reachableCount > 0 ? getNumber(site) : null), formatValue);
   return [
     {
       title: "Site",
@@ -185,18 +212,21 @@ function defineSiteColumns(overview, hotSite) {
     {
       title: "Share of operations",
       getValue: (site) => sumOperations(site.load),
-      renderCell: (site) => createBar(sumOperations(site.load) / sumOperations(overview.load)),
+      renderCell: (site) =>
+        site.reachableCount > 0 ? createBar(sumOperations(site.load) / sumOperations(overview.load)) : "–",
     },
-    defineNumberColumn("Reads/s", (site) => site.load.readsPerSecond),
-    defineNumberColumn("Commits/s", (site) => site.load.commitsPerSecond),
-    defineNumberColumn("Read p99", (site) => site.load.readP99Millis, formatMillis),
-    defineNumberColumn("Commit p99", (site) => site.load.commitP99Millis, formatMillis),
-    defineNumberColumn("Leaders", (site) => site.leaderCount),
-    defineNumberColumn("Copies", (site) => site.replicaCount),
+    defineFigure("Reads/s", (site) => site.load.readsPerSecond),
+    defineFigure("Commits/s", (site) => site.load.commitsPerSecond),
+    defineFigure("Errors/s", (site) => site.load.errorsPerSecond),
+    defineFigure("Read p99", (site) => site.load.readP99Millis, formatMillis),
+    defineFigure("Commit p99", (site) => site.load.commitP99Millis, formatMillis),
+    defineFigure("Admission p99", (site) => site.load.admissionWaitP99Millis, formatMillis),
+    defineFigure("Leaders", (site) => site.leaderCount),
+    defineFigure("Copies", (site) => site.replicaCount),
     {
       title: "CPU of busiest node",
       getValue: (site) => site.cpuUtilization,
-      renderCell: (site) => createBar(site.cpuUtilization),
+      renderCell: (site) => (site.reachableCount > 0 ? createBar(site.cpuUtilization) : "–"),
     },
   ];
 }

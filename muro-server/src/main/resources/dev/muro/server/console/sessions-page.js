@@ -38,16 +38,27 @@ function formatProcessIds(processIds) {
  * @param {Session["activity"]} activity
  * @param {boolean} terminates
  */
-function createSignalButton({ processId, startMicros }, terminates) {
+function createSignalButton(
+  { processId, startMicros, transactionStartMicros, queryStartMicros },
+  terminates,
+) {
   const question = terminates
     ? `Close session ${processId} and roll back its transaction?`
     : `Cancel the running statement of session ${processId}?`;
   const onclick = () => {
     if (confirm(question)) {
-      callApi("signal", { processId, startMicros, terminates }).then(
+      callApi("signal", {
+        processId,
+        startMicros,
+        transactionStartMicros: transactionStartMicros ?? 0,
+        queryStartMicros: queryStartMicros ?? 0,
+        terminates,
+      }).then(
         (isSignalled) => {
           if (!isSignalled) {
-            alert(`Session ${processId} has ended, or its node does not answer.`);
+            alert(
+              `Session ${processId} was left alone: it has ended or gone on to other work, or its node does not answer.`,
+            );
           }
           dispatchEvent(new HashChangeEvent("hashchange"));
         },

@@ -147,7 +147,7 @@ function renderSite(site, { x, y, angle }, overview, isSelected, isHot) {
     hasProblem && "impaired",
     isSelected && "selected",
   ];
-  const summary = `${site.name}: ${site.reachableCount} of ${site.nodeCount} nodes answer, ${formatNumber(sumOperations(site.load))} operations/s`;
+  const summary = `${site.name}: ${site.reachableCount} of ${site.nodeCount} nodes answer, ${formatNumber(isDown ? null : sumOperations(site.load))} operations/s`;
   return createSvgElement(
     "a",
     {
@@ -167,7 +167,7 @@ function renderSite(site, { x, y, angle }, overview, isSelected, isHot) {
       createSvgElement(
         "text",
         { x, y: isDense ? y : y + 9 },
-        isDown ? "down" : `${Math.round(share * 100)}%`,
+        isDown ? "no answer" : `${Math.round(share * 100)}%`,
       ),
   );
 }

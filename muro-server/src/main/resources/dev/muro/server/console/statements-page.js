@@ -1,8 +1,15 @@
 /** @import {Statement} from "./api.js" */
 /** @import {Column} from "./data-table.js" */
 import { callApi } from "./api.js";
-import { defineNumberColumn, filterRows, renderList } from "./data-table.js";
-import { createBadge, createCard, createElement, createLink, createMissingNodesAlert } from "./dom.js";
+import { defineNumberColumn, renderList } from "./data-table.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createLink,
+  createMissingNodesAlert,
+  createNote,
+} from "./dom.js";
 import { formatBytes, formatMillis } from "./format.js";
 import { formatChangedRoute, formatRoute, getParameter } from "./route.js";
 
@@ -28,7 +35,9 @@ const COLUMNS = [
 ];
 
 export async function loadStatements() {
-  const { value: statements, missingNodeNames } = await callApi("statements");
+  const { value: statements, missingNodeNames } = await callApi("statements", {
+    filter: getParameter("fingerprint") || getParameter("filter"),
+  });
   const warning = createMissingNodesAlert(missingNodeNames, "Their statements and plans are missing below.");
   const selected = statements.find((row) => row.fingerprint === getParameter("fingerprint"));
   if (!selected) {
@@ -36,7 +45,7 @@ export async function loadStatements() {
       warning,
       createCard(
         "Statements by total time since each node's start; select one for its plan",
-        renderList(COLUMNS, filterRows(COLUMNS, statements), "No statement has run yet."),
+        renderList(COLUMNS, statements, "No statement has run yet."),
       ),
     ];
   }
@@ -60,6 +69,11 @@ export async function loadStatements() {
             createBadge(name, name === site ? "info" : "neutral"),
           ),
         ),
+      createNote(
+        planLines.some((line) => line.includes("(actual "))
+          ? 'Each step has its estimates, and then what its latest execution measured. A step\'s actual time includes its inputs and waits, summed over the nodes named after "from".'
+          : "These are estimates, without waits for locks or for CPU time. Only queries that run on several nodes are measured by step.",
+      ),
       createElement(
         "pre",
         "plan",
