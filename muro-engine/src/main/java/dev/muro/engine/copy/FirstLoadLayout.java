@@ -2,6 +2,8 @@ package dev.muro.engine.copy;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Environment;
@@ -24,6 +26,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.types.Values;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,8 +44,13 @@ public final class FirstLoadLayout {
   private static final Logger LOG = LoggerFactory.getLogger(FirstLoadLayout.class);
   private static final String REASON = "lay out the table for its first load";
 
-  /** Longer than a rewrite waits for the table's open transactions. */
-  private static final Duration REWRITE_TIMEOUT = Duration.ofSeconds(30);
+  /**
+   * The rewrite moves the new key spaces into each group of the table's family, which takes long on
+   * many busy nodes. A load that did not wait would outrun the backfill, and write all rows twice.
+   */
+  private static final Duration REWRITE_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final int POLLS_PER_MAJORITY_CHECK = 100;
 
   /** Outlasts the parallel loads that are about to wait too, and single schema changes. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
@@ -79,6 +87,11 @@ public final class FirstLoadLayout {
    */
   public LayoutChange.@Nullable Fragment chooseLayout(
       Catalog catalog, TableDescriptor table, List<@Nullable Object[]> rows, boolean isFull) {
+    boolean isLarge = isFull || rows.size() >= MIN_HISTORY_ROW_COUNT;
+    LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
+    if (table.isBeingRewritten() && isLarge && isRewriting(table.name())) {
+      return unchanged;
+    }
     List<Integer> documents =
         isFull
             ? DocumentColumns.listColumns(
@@ -89,13 +102,10 @@ public final class FirstLoadLayout {
                         .average()
                         .orElse(0))
             : List.of();
-    LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
     LayoutChange.Fragment separated =
         documents.isEmpty() ? unchanged : unchanged.withColumnGroups(List.of(documents));
     LayoutChange.Fragment sliced =
-        (isFull || rows.size() >= MIN_HISTORY_ROW_COUNT)
-                && !table.layout().isSliced()
-                && !unslicedTableIds.contains(table.id())
+        isLarge && !table.layout().isSliced() && !unslicedTableIds.contains(table.id())
             ? MonthlySlices.addLoadSlices(catalog, table, separated, rows, environment.clock())
             : separated;
     if (sliced.equals(unchanged)) {
@@ -139,22 +149,29 @@ public final class FirstLoadLayout {
   }
 
   private boolean isRewriting(String tableName) {
+    return findRewrite(tableName).isPresent();
+  }
+
+  private Optional<RewriteJob> findRewrite(String tableName) {
     return rewrites.listRewrites().stream()
-        .anyMatch(
+        .filter(
             job ->
                 !job.isFinished()
                     && job.tableName().equals(tableName)
-                    && job.reason().equals(REASON));
+                    && job.reason().equals(REASON))
+        .findFirst();
   }
 
   /**
-   * Tries to apply {@code change}, or waits for the load that does. The caller holds no catalog.
+   * Tries to apply {@code change}, which was chosen for {@code planned}, or waits for the load that
+   * applies its own. The caller holds no catalog.
    */
-  public void applyLayout(LayoutChange.Fragment change) {
+  public void applyLayout(LayoutChange.Fragment change, Catalog planned) {
     try {
-      if (!isRewriting(change.tableName())) {
+      if (!isRewriting(change.tableName())
+          && !change.equals(LayoutChange.Fragment.of(planned.getTable(change.tableName())))) {
         awaitOtherTransactions(change.tableName());
-        Futures.await(rewrites.startRewrite(change, REASON));
+        Futures.await(rewrites.startRewrite(change, planned, REASON));
       }
     } catch (MuroException e) {
       LOG.debug("A load has started no rewrite after SQLSTATE {}", e.getSqlState());
@@ -162,8 +179,18 @@ public final class FirstLoadLayout {
       store.refreshCache();
     }
     long deadlineNanos = environment.clock().getMonotonicNanos() + REWRITE_TIMEOUT.toNanos();
-    while (isRewriting(change.tableName())
-        && environment.clock().getMonotonicNanos() < deadlineNanos) {
+    for (int poll = 1; environment.clock().getMonotonicNanos() < deadlineNanos; poll++) {
+      RewriteJob job = findRewrite(change.tableName()).orElse(null);
+      if (job == null) {
+        return;
+      }
+      if (poll % POLLS_PER_MAJORITY_CHECK == 0) {
+        // The groups that carry new key spaces to their place can lack a leader for a while.
+        store.checkWritable(
+            job.phase() == RewriteJob.Phase.PLACING
+                ? List.of(Span.ofKey(SystemKeys.CATALOG))
+                : Rewrites.listUsedSpans(store.getCache().getCatalog(), job.id()));
+      }
       CancellationScope.checkCancellation();
       Timers.sleepFor(environment, POLL_INTERVAL);
     }

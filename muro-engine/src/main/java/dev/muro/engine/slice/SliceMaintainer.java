@@ -47,6 +47,9 @@ public final class SliceMaintainer {
   /** Rows that are this many times the size of their directory are not scanned to shrink it. */
   private static final int MIN_SIZE_BY_DIRECTORY = 10;
 
+  /** A table that grows by more between two calls of {@link #maintainTables} is being loaded. */
+  private static final long MAX_GROWTH_BYTES = 8 << 20;
+
   /** A cut moves at most this fraction of a large table, unless one month is larger. */
   private static final int CUT_DIVISOR = 10;
 
@@ -154,16 +157,20 @@ public final class SliceMaintainer {
   /** A history with documents is sliced early, while few of them have to move. */
   private void startSlicing(Catalog catalog, TableDescriptor table) {
     long sizeBytes = estimateSize(table.layout().listKeySpaces());
+    Observation last =
+        observations.put(table.id(), new Observation(table.layout(), sizeBytes, 0, false));
     if (sizeBytes < limits.minClosedBytes()) {
       return;
     }
+    // A load would outrun the rewrite's passes.
+    boolean isLoading = last == null || sizeBytes - last.sizeBytes() > MAX_GROWTH_BYTES;
     List<ColumnStatistics> columns = services.statistics().getStatistics(table).columns();
     List<Integer> documents =
         table.layout().isFragmented()
             ? List.of()
             : DocumentColumns.listColumns(
                 table, column -> column < columns.size() ? columns.get(column).encodedBytes() : 0);
-    if (sizeBytes >= limits.minHistoryBytes() || !documents.isEmpty()) {
+    if ((sizeBytes >= limits.minHistoryBytes() && !isLoading) || !documents.isEmpty()) {
       int column = MonthlySlices.findTimeColumn(catalog, table).orElseThrow();
       LayoutChange.Fragment change = MonthlySlices.addFirstBounds(table, column, getNow());
       var _ =

@@ -149,7 +149,9 @@ final class CopyExecutor {
     if (change == null) {
       return null;
     }
-    Access restarted = restarter.apply(() -> layouts.applyLayout(change));
+    Access restarted =
+        restarter.apply(
+            () -> layouts.applyLayout(change, access.statement().getSchema().catalog()));
     TableDescriptor table = restarted.getCopy().table();
     if (!hasSameDefinition(access, restarted)) {
       throw TransactionCatalog.createOutdatedError();
