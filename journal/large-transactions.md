@@ -13,7 +13,7 @@ These were decided by argument; only the chosen design was built.
 |---|---|---|
 | When writes reach the replicas | At the commit, from a spill in the gateway's store | While the statement runs: the transaction's reads would have to merge unsorted staged batches at each leader, and a leader change would lose checks that the gateway cannot repeat. The price is a third write of each row, and no overlap of parsing and replication. |
 | Where chunks are stored | Group records, with only their bounds in memory | Provisional versions in the rows: every reader, the row cache and the column blocks would have to know them. |
-| Locks | One span per index and group | A lock per key: unbounded memory at the leader. |
+| Locks | One span per index and group, until the last section | A lock per key: unbounded memory at the leader. |
 | Proof that the checks still hold | All chunks were answered by one lock holder of one term | Counting chunks: a late duplicate can recreate a lost holder, whose earlier chunks were checked under a lock that lapsed. |
 | Splits and merges | They time out while their spans are staged | Moving chunks between groups; or restarting the staging, which an active allocator could do for ever. |
 | Reads while chunks are applied | Small reads overlay the chunks, as they do a decided prepare | Waiting for the last chunk: seconds. |
@@ -77,3 +77,26 @@ versions per key.
 Narrow rows had the opposite problem. An `UPDATE` of 200,000 rows of two integers fitted into one entry, whose apply held
 each loop for 1.5 to 2 s and cost all groups their leases. A commit is now also staged by its number of writes. Lower limits
 would shorten the longest task further, but a staged commit locks whole spans.
+
+## Key locks and staged deltas
+
+A payroll of 50,000 salaries locked the spans of `account` and `posting`, and every transfer stopped for 8 s.
+
+| Option | Verdict |
+|---|---|
+| Linked small prepares | Each needs a decision and a resolution, and readers would have to find all of them. |
+| Exclusive key locks, taken late | Locking 50,000 keys takes many rounds, during which the paid accounts wait. |
+| Chunks that carry deltas and conditions, checked under key locks | Chosen. Deltas share their locks, so a paid account accepts transfers until the prepare, and then queues them behind a marker in `DeltaQueues`. |
+
+The leader keeps a staged transaction's keys packed and sorted (`StagedKeys`), up to 16 MiB, and falls back to spans above
+that. The log holds only spans, so a new leader and every mirror also fall back to them.
+
+Two data nodes on two shared cores, 1 GB heaps, 330,000 accounts, single runs:
+
+| Case | Result |
+|---|---|
+| Idle, in one batch | 3.6 s |
+| Idle, statement by statement | 4.2 to 4.8 s: insert 0.7 to 1.1, update 1.1 to 1.8, commit 2.2 to 2.5; garbage collection took 2.3 s of CPU |
+| `muro bench payroll` at 4,000/s, cold JIT | No operation missed and every answer right, but the payrolls took 35 and 21 s, and reads waited up to 4 s |
+
+The target of 2 s is missed.

@@ -21,7 +21,9 @@ public enum ClusterFeature {
   STANDBY_MIRRORS(10, "mirrors of a follower"),
   WARM_UP_STATUS(10, "the warm-up in a node's status"),
   READ_GUARDS(10, "guards for the reads of transaction blocks"),
-  SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders");
+  SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders"),
+  STAGED_PARTS(
+      10, "staged deltas, conditions and reads, and staged writes that lock only their keys");
 
   private final int protocolVersion;
   private final String description;

@@ -15,6 +15,7 @@ import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.write.PostponedChecks;
@@ -23,6 +24,7 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -41,8 +43,11 @@ final class StepExecution {
    */
   private static final int MAX_POINT_UPDATE_COUNT = 64;
 
-  /** The same for deltas. */
+  /** The same for deltas that are added one by one. */
   private static final int MAX_POINT_DELTA_COUNT = 4000;
+
+  /** The bindings, the key and the encoded delta of one row. */
+  private static final long ARGUMENT_HEAP_BYTES = 512;
 
   private final StepPlans plans;
   private final boolean deferChecks;
@@ -117,10 +122,9 @@ final class StepExecution {
     boolean isOnlyStep = plans.steps().size() == 1;
     // EXPLAIN ANALYZE has counters, and must measure the plan that it shows.
     if (points != null && (deferChecks || isOnlyStep) && context.counters() == null) {
-      List<EvaluationContext> arguments = readArguments(points);
-      if (arguments != null) {
-        requireNonNull(step.plan().getModifier()).checkParameters(context, pipeline);
-        return isOnlyStep ? updatePoints(points, arguments) : predictPoints(points, arguments);
+      StepResult result = tryUpdatePoints(step, points, isOnlyStep);
+      if (result != null) {
+        return result;
       }
     }
     Operator source =
@@ -153,6 +157,35 @@ final class StepExecution {
         changes.getReturnedRows(), changes.getRowCount(), () -> changeWriter.accept(changes));
   }
 
+  /** Returns null, without an effect, if {@code step} needs its general plan. */
+  private @Nullable StepResult tryUpdatePoints(
+      StepPlans.Step step, StepPlans.Points points, boolean isOnlyStep) {
+    DeferredUpdate update = requireNonNull(points.update().getDeferredUpdate());
+    int maxSingleCount =
+        !deferChecks ? 1 : update.isDelta() ? MAX_POINT_DELTA_COUNT : MAX_POINT_UPDATE_COUNT;
+    int maxBulkCount = isOnlyStep ? pipeline.getMaxDeltaCount(update) : 0;
+    try (MemoryAccount memory = context.memory().createChild()) {
+      List<EvaluationContext> arguments =
+          readArguments(points, Math.max(maxSingleCount, maxBulkCount), memory);
+      boolean isBulk =
+          arguments != null
+              && arguments.size() > MAX_POINT_UPDATE_COUNT
+              && arguments.size() <= maxBulkCount;
+      if (arguments == null || (!isBulk && arguments.size() > maxSingleCount)) {
+        return null;
+      }
+      requireNonNull(step.plan().getModifier()).checkParameters(context, pipeline);
+      BitSet remaining =
+          isBulk ? pipeline.tryAddDeltas(update, arguments, MAX_POINT_UPDATE_COUNT) : null;
+      if (remaining == null && arguments.size() > maxSingleCount) {
+        return null;
+      }
+      return isOnlyStep
+          ? updatePoints(points, arguments, remaining)
+          : predictPoints(points, arguments);
+    }
+  }
+
   /** Returns whether a step can move rows of {@code table} by writing one of its ancestors. */
   private boolean writesAncestor(TableDescriptor table, Catalog catalog) {
     for (StepPlans.Step step : plans.steps()) {
@@ -167,12 +200,10 @@ final class StepExecution {
   }
 
   /** Returns the parameters of each update, or null if they are too many or repeat a key. */
-  private @Nullable List<EvaluationContext> readArguments(StepPlans.Points points) {
+  private @Nullable List<EvaluationContext> readArguments(
+      StepPlans.Points points, int maxCount, MemoryAccount memory) {
     List<EvaluationContext> arguments = new ArrayList<>();
     Set<Bytes> keys = new HashSet<>();
-    DeferredUpdate update = points.update().getDeferredUpdate();
-    int maxCount =
-        update != null && update.isDelta() ? MAX_POINT_DELTA_COUNT : MAX_POINT_UPDATE_COUNT;
     Operator source = points.arguments().createOperator(context);
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
       for (@Nullable Object[] row : batch) {
@@ -180,7 +211,9 @@ final class StepExecution {
         for (int index = 0; index < row.length; index++) {
           evaluation = evaluation.bindParameter(points.parameterIndexes().get(index), row[index]);
         }
-        if (arguments.size() == (deferChecks ? maxCount : 1)
+        if (arguments.size() == maxCount
+            || (arguments.size() >= MAX_POINT_DELTA_COUNT
+                && !memory.tryAllocate(MemoryAccount.estimateRowBytes(row) + ARGUMENT_HEAP_BYTES))
             || !keys.add(KeyCodec.encode(points.primaryKey().project(Rows.EMPTY, evaluation)))) {
           return null;
         }
@@ -190,10 +223,14 @@ final class StepExecution {
     return arguments;
   }
 
-  private StepResult updatePoints(StepPlans.Points points, List<EvaluationContext> arguments) {
+  /** Runs the updates at the {@code remaining} indexes, or all if that is null. */
+  private StepResult updatePoints(
+      StepPlans.Points points, List<EvaluationContext> arguments, @Nullable BitSet remaining) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (EvaluationContext evaluation : arguments) {
-      if (pointUpdater.test(points.update(), evaluation)) {
+    for (int index = 0; index < arguments.size(); index++) {
+      EvaluationContext evaluation = arguments.get(index);
+      if ((remaining != null && !remaining.get(index))
+          || pointUpdater.test(points.update(), evaluation)) {
         rows.add(points.returning().project(Rows.EMPTY, evaluation));
       }
     }

@@ -22,6 +22,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -132,6 +133,22 @@ public final class WritePipeline implements AutoCloseable {
           evaluation, table, update.evaluatePrimaryKey(evaluation));
     }
     return rowCount;
+  }
+
+  /** Returns how many rows {@link #tryAddDeltas} can take at most for {@code update}. */
+  public int getMaxDeltaCount(DeferredUpdate update) {
+    return update.isDelta()
+            && update.getTable().listKeysWithOrphans().isEmpty()
+            && ReplacedRowTracker.findActive(evaluation) == null
+        ? transaction.getMaxDeltaCount()
+        : 0;
+  }
+
+  /** Applies {@link DeferredUpdate#addDeltas} with the strategy of a single delta. */
+  public @Nullable BitSet tryAddDeltas(
+      DeferredUpdate update, List<EvaluationContext> evaluations, int maxSkippedCount) {
+    boolean areReserved = chooseStrategy(update) == WriteStrategy.RESERVED_DELTA;
+    return update.addDeltas(transaction, hints, evaluations, areReserved, maxSkippedCount);
   }
 
   WriteStrategy chooseStrategy(DeferredUpdate update) {

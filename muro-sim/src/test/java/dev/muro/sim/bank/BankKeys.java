@@ -17,7 +17,7 @@ public final class BankKeys {
       this(balance, version, 0);
     }
 
-    Account addAmount(long amount) {
+    public Account addAmount(long amount) {
       return new Account(balance + amount, version + 1, amount);
     }
 

@@ -6,13 +6,16 @@ import dev.muro.catalog.FixedSizeGroups;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.table.hint.BatchedHints;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.table.hint.KeyPredictor;
 import dev.muro.table.rewrite.ShadowDelta;
 import dev.muro.table.write.ViolationFactory;
 import dev.muro.txn.api.DeltaDeclinedException;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
@@ -53,6 +56,9 @@ public final class DeferredUpdate {
   private static final Set<String> CHEAP_OPERATORS = Set.of("+", "-", "*");
 
   private static final int MAX_OPERATION_BYTES = 4096;
+
+  /** The rows whose missing hints share a round trip. */
+  private static final int HINT_BATCH_SIZE = 4096;
 
   private final Catalog catalog;
   private final TableDescriptor table;
@@ -227,6 +233,50 @@ public final class DeferredUpdate {
       updateShadow(transaction, encoded, /* deferChecks= */ true);
     }
     return isAdded;
+  }
+
+  /**
+   * Adds the delta of each of {@code evaluations}, whose keys differ, to {@code transaction}. They
+   * are admitted now if they {@code areReserved}.
+   *
+   * @return the indexes of those that need the ordinary execution. If they would be more than
+   *     {@code maxSkippedCount}, or a delta is not admitted, it returns null and adds nothing
+   */
+  public @Nullable BitSet addDeltas(
+      KvTransaction transaction,
+      KeyHints hints,
+      List<EvaluationContext> evaluations,
+      boolean areReserved,
+      int maxSkippedCount) {
+    if (shadowDelta != null) {
+      return null;
+    }
+    List<KeyValue> deltas = new ArrayList<>(evaluations.size());
+    BitSet skipped = new BitSet();
+    for (int start = 0; start < evaluations.size(); start += HINT_BATCH_SIZE) {
+      CancellationScope.checkCancellation();
+      BatchedHints batched = new BatchedHints(hints);
+      int end = Math.min(evaluations.size(), start + HINT_BATCH_SIZE);
+      skipped.set(start, end);
+      for (int pass = 0; pass < 2; pass++) {
+        for (int index = skipped.nextSetBit(start);
+            index >= 0;
+            index = skipped.nextSetBit(index + 1)) {
+          EncodedOperation encoded = encodeOperation(transaction, batched, evaluations.get(index));
+          if (encoded != null && encoded.delta() && transaction.acceptsDelta(encoded.key())) {
+            deltas.add(new KeyValue(encoded.key(), encoded.operation()));
+            skipped.clear(index);
+          }
+        }
+        if (pass == 0 && batched.fetchMissingHints()) {
+          batched.readMissingHints(transaction);
+        }
+      }
+      if (skipped.cardinality() > maxSkippedCount) {
+        return null;
+      }
+    }
+    return transaction.addDeltas(deltas, areReserved) ? skipped : null;
   }
 
   private void updateShadow(

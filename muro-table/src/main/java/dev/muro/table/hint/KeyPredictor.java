@@ -65,9 +65,20 @@ public record KeyPredictor(Catalog catalog, KeyHints hints) {
    * Returns the probable storage key for each of {@code primaryKeys}, or null unless all have one.
    */
   public @Nullable List<Bytes> predictKeys(TableDescriptor table, List<List<Object>> primaryKeys) {
+    if (primaryKeys.size() == 1) {
+      Bytes predicted = predictKey(table, primaryKeys.getFirst());
+      return predicted == null ? null : List.of(predicted);
+    }
+    BatchedHints batched = new BatchedHints(hints);
+    KeyPredictor predictor = new KeyPredictor(catalog, batched);
+    List<@Nullable Bytes> firstKeys = new ArrayList<>(primaryKeys.size());
+    primaryKeys.forEach(values -> firstKeys.add(predictor.predictKey(table, values)));
+    var _ = batched.fetchMissingHints();
     List<Bytes> keys = new ArrayList<>(primaryKeys.size());
-    for (List<Object> values : primaryKeys) {
-      Bytes predicted = predictKey(table, values);
+    for (int index = 0; index < primaryKeys.size(); index++) {
+      Bytes predicted = firstKeys.get(index);
+      predicted =
+          predicted == null ? predictor.predictKey(table, primaryKeys.get(index)) : predicted;
       if (predicted == null) {
         return null;
       }

@@ -27,7 +27,7 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
    */
   private static final long OWNER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final int MAX_KEY_COUNT = 1024;
+  static final int MAX_KEY_COUNT = 1024;
   private static final int MAX_ASKED_HOLDER_COUNT = 4;
 
   /**

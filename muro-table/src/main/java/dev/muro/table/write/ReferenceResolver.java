@@ -29,7 +29,7 @@ record ReferenceResolver(
     TableReader reader,
     ConstraintChecker checker,
     DeferredChecks deferredChecks) {
-  /** Each predicted key stays in memory until the commit, whereas the locks of reads are merged. */
+  /** Each predicted key stays in memory until the commit, so more rows need room for that. */
   private static final int MAX_PREDICTED_ROW_COUNT = 256;
 
   /** The same for the distinct keys of an open transaction, whose shared locks could last long. */
@@ -76,17 +76,18 @@ record ReferenceResolver(
     TableDescriptor target = catalog.getTable(key.referencedTableId());
     boolean isLarge = rows.size() > MAX_PREDICTED_ROW_COUNT;
     if (deferredChecks == DeferredChecks.UNIQUE_KEYS
-        || (isLarge && deferredChecks == DeferredChecks.ALL)
+        || (isLarge && deferredChecks == DeferredChecks.ALL && !transaction.hasRoomForConditions())
         || !key.referencedColumns().equals(target.primaryKey())) {
       return null;
     }
     List<List<Object>> primaryKeys = ConstraintChecker.selectKeys(rows, key.columns());
-    if (isLarge && new HashSet<>(primaryKeys).size() > MAX_PREDICTED_KEY_COUNT) {
+    boolean isLimited = isLarge && deferredChecks != DeferredChecks.ALL;
+    if (isLimited && new HashSet<>(primaryKeys).size() > MAX_PREDICTED_KEY_COUNT) {
       return null;
     }
     List<Bytes> keys =
         new KeyPredictor(catalog, reader.getHints()).predictKeys(target, primaryKeys);
-    return isLarge
+    return isLimited
             && keys != null
             && keys.stream().distinct().mapToLong(Bytes::length).sum() > MAX_PREDICTED_KEY_BYTES
         ? null

@@ -74,6 +74,11 @@ public interface WriteSet {
    */
   void requirePresent(Bytes key);
 
+  /** Returns whether thousands of further conditions would be cheaper than reads. */
+  default boolean hasRoomForConditions() {
+    return false;
+  }
+
   /**
    * Makes the commit fail with {@link ConditionFailedException} if {@code key} exists. It takes a
    * shared lock, and makes no trip.
@@ -115,6 +120,28 @@ public interface WriteSet {
    *     false instead
    */
   CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta);
+
+  /** Returns how many deltas {@link #addDeltas} can take at most. */
+  default int getMaxDeltaCount() {
+    return 0;
+  }
+
+  /**
+   * Returns whether {@link #addDeltas} may get {@code key}, which this transaction has not written.
+   */
+  default boolean acceptsDelta(Bytes key) {
+    return false;
+  }
+
+  /**
+   * Adds all {@code deltas}, whose keys differ, like {@link #reserveDelta} if they {@code
+   * areReserved}, and else like {@link #addDeltaAtCommit}. Blocking.
+   *
+   * @return false, and adds none, if they are too large or one was not admitted
+   */
+  default boolean addDeltas(List<KeyValue> deltas, boolean areReserved) {
+    return false;
+  }
 
   /**
    * Like {@link #addDeltaAtCommit} for a delta that changes nothing, so a further operation on

@@ -96,6 +96,10 @@ final class CommitAttempt {
     return resolution;
   }
 
+  boolean isStaged() {
+    return !staged.isEmpty();
+  }
+
   /** Returns whether one request decides the attempt, without a prepare. */
   boolean isSingleEntry() {
     return participants.isEmpty() && parts.size() == 1;

@@ -3,6 +3,7 @@ package dev.muro.txn.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
@@ -82,6 +83,7 @@ final class CommitCoordinator {
   private final ReadSet readSet;
   private final CommitPart whole;
   private final @Nullable SpilledWrites spill;
+  private final @Nullable StagedChecks checks;
   private final BooleanSupplier cancelled;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private State state = new Created();
@@ -100,7 +102,14 @@ final class CommitCoordinator {
     this.gateway = gateway;
     this.owner = owner;
     this.readSet = readSet;
-    this.whole = whole;
+    checks =
+        spill == null
+            ? null
+            : new StagedChecks(
+                whole,
+                gateway.spillArea().getLimits(),
+                gateway.node().isActive(ClusterFeature.STAGED_PARTS));
+    this.whole = checks == null ? whole : checks.getRemainder();
     this.spill = spill;
     this.cancelled = cancelled;
   }
@@ -242,7 +251,12 @@ final class CommitCoordinator {
 
   private void enterStaging(SpilledWrites writes) {
     StagingAttempt attempt =
-        new StagingAttempt(gateway, owner.getSchemaVersion(), owner.getContender(), writes);
+        new StagingAttempt(
+            gateway,
+            owner.getSchemaVersion(),
+            owner.getContender(),
+            writes,
+            requireNonNull(checks));
     state = new Staging(attempt);
     attempt.start(
         (group, outcome) -> {
@@ -387,9 +401,9 @@ final class CommitCoordinator {
     owner.getLockedGroups().removeAll(attempt.getGroups());
     // The client's next statement would otherwise wait for the staged chunks.
     finish(
-        spill == null
-            ? CompletableFuture.completedFuture(timestamp)
-            : attempt.getResolution().thenApply(_ -> timestamp));
+        attempt.isStaged()
+            ? attempt.getResolution().thenApply(_ -> timestamp)
+            : CompletableFuture.completedFuture(timestamp));
   }
 
   private void finishWithFailure(Throwable failure) {

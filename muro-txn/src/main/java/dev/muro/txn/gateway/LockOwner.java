@@ -16,6 +16,7 @@ import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,10 +24,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's identity in the leaders' lock tables. Confined to the node loop. */
 final class LockOwner {
+  /** Each piece of a large request takes a round trip. */
+  private static final int MIN_PIECE_SIZE = 16;
+
   private final GatewayContext gateway;
   private final Set<GroupId> lockedGroups = new LinkedHashSet<>();
 
@@ -239,6 +244,43 @@ final class LockOwner {
                     : CompletableFuture.failedFuture(failure));
   }
 
+  /**
+   * Cuts a large {@code part} into short steps of its leader. Deltas that one log entry may have to
+   * hold stay together, so that the leader limits the total size of their rows.
+   */
+  private List<CommitPart> splitPart(CommitPart part) {
+    int pieceSize = Math.max(MIN_PIECE_SIZE, 2 * gateway.spillArea().getLimits().chunkWriteCount());
+    int wholeSize = 4 * pieceSize;
+    if (part.writes().size() + part.conditions().size() + part.reads().size() <= wholeSize) {
+      return List.of(part);
+    }
+    List<CommitPart> pieces = new ArrayList<>();
+    splitList(part.writes(), part.writes().size() <= wholeSize ? wholeSize : pieceSize)
+        .forEach(writes -> pieces.add(new CommitPart(writes, List.of(), List.of())));
+    splitList(part.conditions(), pieceSize)
+        .forEach(conditions -> pieces.add(new CommitPart(List.of(), conditions, List.of())));
+    splitList(part.reads(), pieceSize)
+        .forEach(reads -> pieces.add(new CommitPart(List.of(), List.of(), reads)));
+    return pieces;
+  }
+
+  private static <T> List<List<T>> splitList(List<T> elements, int pieceSize) {
+    return elements.stream().gather(Gatherers.windowFixed(pieceSize)).toList();
+  }
+
+  /** Returns the first answer that is no success, or else the last. */
+  private CompletableFuture<Response> callInTurn(
+      Iterator<Request.LockPart> requests, CallOptions options) {
+    CompletableFuture<Response> answer = gateway.callGroup(requests.next(), options);
+    return requests.hasNext()
+        ? answer.thenCompose(
+            response ->
+                response instanceof Response.Done || response instanceof Response.Admitted
+                    ? callInTurn(requests, options)
+                    : answer)
+        : answer;
+  }
+
   /** Sends {@link Request.LockPart} for {@code whole} in one parallel round, following splits. */
   CompletableFuture<Void> lockPart(
       CommitPart whole,
@@ -257,11 +299,16 @@ final class LockOwner {
         .forEach(
             (group, part) -> {
               lockedGroups.add(group);
-              Request.LockPart request =
-                  new Request.LockPart(group, schemaVersion, getContender(), readTimestamp, part);
+              Contender contender = getContender();
+              Iterator<Request.LockPart> requests =
+                  splitPart(part).stream()
+                      .map(
+                          piece ->
+                              new Request.LockPart(
+                                  group, schemaVersion, contender, readTimestamp, piece))
+                      .iterator();
               calls.add(
-                  gateway
-                      .callGroup(request, options)
+                  callInTurn(requests, options)
                       .thenAccept(
                           response -> {
                             switch (response) {

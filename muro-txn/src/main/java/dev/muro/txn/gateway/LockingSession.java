@@ -146,11 +146,6 @@ final class LockingSession {
     return readSet.getPrivateScope();
   }
 
-  /** Thread-safe. */
-  void requireRowLocks() {
-    readSet.requireRowLocks();
-  }
-
   /** Records that the last read has turned the operation on {@code key} into a write. */
   void removeReservation(Bytes key) {
     reservations.removeDelta(key);
@@ -265,23 +260,24 @@ final class LockingSession {
     snapshot.close();
     explicitLocks.streamReadIndexes().forEach(readSet::requireOriginalHolder);
     CommitPart whole = new CommitPart(writes, conditions, readSet.listCommitReads());
-    if (writes.isEmpty() && spill == null) {
+    boolean hasWrites = !writes.isEmpty() || (spill != null && spill.getKeyBytes() > 0);
+    if (!hasWrites) {
       // Such a commit may send no request of its own.
       explicitLocks.discardPromises();
     }
     return explicitLocks.isConfirmed()
-        ? startCommit(whole, spill)
+        ? startCommit(whole, spill, hasWrites)
         : enqueueRead(() -> explicitLocks.confirmLocks(watchRunningRead()))
             .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> cancel()))
-            .thenCompose(_ -> startCommit(whole, spill));
+            .thenCompose(_ -> startCommit(whole, spill, hasWrites));
   }
 
-  private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
-    if (spill == null && whole.writes().isEmpty() && readSet.findSpeculativeRead() != null) {
+  private CompletableFuture<Long> startCommit(
+      CommitPart whole, @Nullable SpilledWrites spill, boolean hasWrites) {
+    if (!hasWrites && readSet.findSpeculativeRead() != null) {
       return rejectSpeculativeRead();
     }
-    if (spill == null
-        && whole.writes().isEmpty()
+    if (!hasWrites
         && whole.conditions().isEmpty()
         && !whole.reads().isEmpty()
         && readSet.isConfirmed()) {
@@ -340,9 +336,9 @@ final class LockingSession {
     return error;
   }
 
-  /** Thread-safe. */
-  int getReadCount() {
-    return readSet.getReadCount();
+  /** Returns the read set, for its thread-safe methods. */
+  ReadSet getReadSet() {
+    return readSet;
   }
 
   /** Implements {@link Transaction#runRevocableReads}, on the transaction's thread. */
@@ -516,7 +512,8 @@ final class LockingSession {
               if (rows.isEmpty()) {
                 return readGroup(route, round);
               }
-              readSet.recordRows(ReadSet.listReadRanges(reads, rows.get().results()), rows.get());
+              readSet.recordRows(
+                  ReadSet.listReadRanges(reads, rows.get().results()), rows.get(), false);
               return CompletableFuture.completedFuture(rows.get().results());
             });
   }
@@ -528,7 +525,9 @@ final class LockingSession {
     }
     GroupId group = route.getGroupId();
     boolean mayWait = !(round.mode() instanceof ReadMode.NoWait);
-    List<Span> coveringSpans = readSet.chooseCoveringSpans(route.descriptor(), round.requests());
+    boolean isStaged = readSet.mayStageReads(round.requests(), takesExplicitLocks(round.mode()));
+    List<Span> coveringSpans =
+        isStaged ? List.of() : readSet.chooseCoveringSpans(route.descriptor(), round.requests());
     FieldLock fields =
         readSet.isNearlyFull() || (round.fields().locksKey() && !takesExplicitLocks(round.mode()))
             ? FieldLock.WHOLE
@@ -560,7 +559,7 @@ final class LockingSession {
               return switch (response) {
                 case Response.LockedRows rows -> {
                   int firstIndex = readSet.getReadCount();
-                  readSet.recordLockedRead(request, fields, rows);
+                  readSet.recordLockedRead(request, fields, rows, isStaged);
                   if (request.mode().isExplicit()) {
                     explicitLocks.recordGrant(
                         request, rows, sentNanos, firstIndex, readSet.getReadCount());
@@ -569,6 +568,11 @@ final class LockingSession {
                   yield rows.results();
                 }
                 case Response.WrongGroup _ -> List.of();
+                case Response.OutOfMemory _ when isStaged -> {
+                  // The caller repeats an unanswered batch, which then locks spans.
+                  readSet.recordMemoryShortage();
+                  yield List.of();
+                }
                 default -> throw gateway.toException(group, response);
               };
             });

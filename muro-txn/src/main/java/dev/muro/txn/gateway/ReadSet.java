@@ -1,6 +1,7 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -13,6 +14,7 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.PrivateScope;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.ObservedRead;
@@ -95,6 +97,13 @@ final class ReadSet {
 
   /** The indexes in {@link #reads} that need no validation any more. */
   private final BitSet revokedIndexes = new BitSet(0);
+
+  /** The indexes in {@link #reads} that count toward {@link #stagedBytes}, and need staging. */
+  private final BitSet stagedIndexes = new BitSet(0);
+
+  private long stagedBytes;
+  private volatile boolean hasStagedReads;
+  private volatile boolean isMemoryShort;
 
   /** The row locks among this many reads must last until the commit. */
   private volatile int orderedReadCount;
@@ -182,7 +191,12 @@ final class ReadSet {
       rowLockIndexes.clear(reads.size());
       revokedIndexes.clear(reads.size());
       snapshotRanges.remove(range);
-      sizeBytes -= range.computeSizeBytes();
+      if (stagedIndexes.get(reads.size())) {
+        stagedIndexes.clear(reads.size());
+        stagedBytes -= range.computeSizeBytes();
+      } else {
+        sizeBytes -= range.computeSizeBytes();
+      }
     }
     readCount = reads.size();
     escalatedIndexes.values().removeIf(index -> index >= retainedCount);
@@ -196,6 +210,29 @@ final class ReadSet {
   /** Returns whether one entry must stand for all further reads of a key space. */
   boolean isNearlyFull() {
     return sizeBytes > MAX_SIZE_BYTES - RESERVE_BYTES;
+  }
+
+  /** Returns whether some reads are too many for a prepare. Thread-safe. */
+  boolean hasStagedReads() {
+    return hasStagedReads;
+  }
+
+  /** Makes the reads that no prepare can carry lock spans from now on. Thread-safe. */
+  void recordMemoryShortage() {
+    isMemoryShort = true;
+  }
+
+  /** Returns whether {@code requests} lock their keys although a prepare could not carry them. */
+  boolean mayStageReads(List<ReadRequest> requests, boolean areExplicit) {
+    StagingLimits limits = gateway.spillArea().getLimits();
+    return reads.size() >= limits.keyLockCount()
+        && !areExplicit
+        && !isMemoryShort
+        && !isNearlyFull()
+        && reads.size() + requests.size() <= limits.getMaxStagedKeyCount()
+        && stagedBytes < limits.getMaxStagedKeyBytes()
+        && requests.stream().allMatch(ReadRequest.Get.class::isInstance)
+        && gateway.node().isActive(ClusterFeature.STAGED_PARTS);
   }
 
   /** Returns the spans to lock in place of {@code requests} in the group {@code owner}, or none. */
@@ -284,7 +321,9 @@ final class ReadSet {
     recordSnapshotRead(ranges, timestamp);
   }
 
-  void recordLockedRead(Request.LockedRead request, FieldLock lock, Response.LockedRows rows) {
+  /** {@code isStaged} is the result of {@link #mayStageReads} when the request was sent. */
+  void recordLockedRead(
+      Request.LockedRead request, FieldLock lock, Response.LockedRows rows, boolean isStaged) {
     gateway.registry().addReadSet(request.contender().id(), this);
     if (rows.contended() && !request.mode().isChained()) {
       contendedGroup = request.group();
@@ -304,7 +343,8 @@ final class ReadSet {
     boolean isWhole = request.mode().isExclusive() || lock.fields() == FieldLock.ALL_FIELDS;
     recordRows(
         isWhole ? ranges : ranges.stream().map(range -> range.withFields(lock.fields())).toList(),
-        rows);
+        rows,
+        isStaged);
     for (int index = 0;
         isEscalated && lock.equals(FieldLock.WHOLE) && index < newSpans.size();
         index++) {
@@ -325,12 +365,12 @@ final class ReadSet {
   }
 
   /** Records that {@code rows} is the content of {@code ranges}. */
-  void recordRows(List<ReadRange> ranges, Response.LockedRows rows) {
+  void recordRows(List<ReadRange> ranges, Response.LockedRows rows, boolean isStaged) {
     if (rows.stamp().dependencyIndex() != 0) {
       dependencies.add(rows.stamp());
     }
     validity.recordRead(rows.stamp(), rows.generation(), rows.newestTimestamp());
-    addRanges(ranges, rows.stamp());
+    addRanges(ranges, rows.stamp(), isStaged);
   }
 
   /** Records reads at the transaction's snapshot. Too many are replaced by their key spaces. */
@@ -343,7 +383,8 @@ final class ReadSet {
             .map(range -> isLarge ? new ReadRange(coverKeySpace(range.range()), null) : range)
             .filter(snapshotRanges::add)
             .toList(),
-        stamp);
+        stamp,
+        /* isStaged= */ false);
   }
 
   private static KeyRange coverKeySpace(KeyRange range) {
@@ -376,12 +417,18 @@ final class ReadSet {
     return ranges;
   }
 
-  private void addRanges(List<ReadRange> ranges, ReadStamp stamp) {
-    long newSizeBytes = sizeBytes;
+  private void addRanges(List<ReadRange> ranges, ReadStamp stamp, boolean isStaged) {
+    long addedBytes = 0;
     for (ReadRange range : ranges) {
-      newSizeBytes += range.computeSizeBytes();
+      addedBytes += range.computeSizeBytes();
     }
-    if (newSizeBytes > MAX_SIZE_BYTES) {
+    if (isStaged) {
+      stagedIndexes.set(reads.size(), reads.size() + ranges.size());
+      stagedBytes += addedBytes;
+      hasStagedReads = true;
+    } else if (sizeBytes + addedBytes <= MAX_SIZE_BYTES) {
+      sizeBytes += addedBytes;
+    } else {
       // The caller gets no row, and can continue from a savepoint.
       ranges.forEach(snapshotRanges::remove);
       updateConfirmed();
@@ -389,7 +436,6 @@ final class ReadSet {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the transaction's read locks exceed the limit of " + MAX_SIZE_BYTES + " bytes");
     }
-    sizeBytes = newSizeBytes;
     for (ReadRange range : ranges) {
       reads.add(new ObservedRead(range.range(), stamp, false, range.filter()));
       speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;

@@ -90,6 +90,7 @@ final class SpilledWrites {
 
   private volatile boolean discarded;
   private long journalLength;
+  private long keyBytes;
 
   SpilledWrites(Environment environment, Store store, ValueSizes valueSizes, long id) {
     this.environment = environment;
@@ -267,10 +268,15 @@ final class SpilledWrites {
     return writes;
   }
 
-  /** Returns the span of all writes in the key space of {@code key}, which has a write. */
-  StagedSpan getCoveringSpan(Bytes key) {
-    KeySpace keySpace = requireNonNull(findKeySpace(key));
-    return new StagedSpan(keySpace.coveringSpan, keySpace.hasDeletions);
+  /** Returns the span of all writes in the key space of {@code key}, or null if it has none. */
+  @Nullable StagedSpan findCoveringSpan(Bytes key) {
+    KeySpace keySpace = keySpaces.get(PackedWrites.getKeySpace(key).start());
+    return keySpace == null ? null : new StagedSpan(keySpace.coveringSpan, keySpace.hasDeletions);
+  }
+
+  /** Returns an upper bound of the size of the keys. It is 0 only if there has been no write. */
+  long getKeyBytes() {
+    return keyBytes;
   }
 
   /** Deletes the writes, and ignores later ones. Idempotent. */
@@ -308,6 +314,7 @@ final class SpilledWrites {
 
   private void recordKey(Write write) {
     Bytes key = write.key();
+    keyBytes += 1 + key.length();
     if (keyFilter != null) {
       keyFilter.addKey(key);
     }

@@ -1,24 +1,20 @@
 package dev.muro.txn.gateway;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.net.TrafficClass;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.replica.Layout;
 import dev.muro.storage.StoreView;
-import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.protocol.Contender;
-import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Timeouts;
-import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,21 +24,15 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams a large transaction's spilled writes to the groups that own them, in key order and in
- * chunks. If it fails, the leaders discard the chunks once the transaction's locks are released.
+ * Streams a large transaction's spilled writes and staged checks to the groups that own them, in
+ * key order and in chunks. If it fails, the leaders discard the chunks once the transaction's locks
+ * are released.
  */
 final class StagingAttempt {
-  private static final int MAX_CHUNK_BYTES = 64 << 10;
+  /** Up to one more read of the spill is unanswered. */
+  private static final int MAX_PENDING_CHUNKS = 4 * ChunkReader.CHUNKS_PER_READ;
 
-  /** Bounds the estimated size of the stored values that one chunk supersedes. */
-  private static final int MAX_SUPERSEDED_BYTES = 128 << 10;
-
-  /** One read of the spill takes this many chunks. Up to five times as many are unanswered. */
-  private static final int CHUNKS_PER_READ = 16;
-
-  private static final int MAX_PENDING_CHUNKS = 4 * CHUNKS_PER_READ;
-
-  static final int MAX_PENDING_BYTES = MAX_PENDING_CHUNKS * MAX_CHUNK_BYTES;
+  static final int MAX_PENDING_BYTES = MAX_PENDING_CHUNKS * ChunkReader.MAX_CHUNK_BYTES;
 
   /** The chunks in flight need about 3 s at 1 MB/s, a share of the slowest link. */
   private static final CallOptions OPTIONS =
@@ -60,26 +50,35 @@ final class StagingAttempt {
   private final GatewayContext gateway;
   private final long schemaVersion;
   private final Contender contender;
-  private final SpilledWrites spill;
-
-  /** The layout of all chunks, so that their spans are disjoint. */
-  private final Layout layout;
+  private final ChunkReader chunkReader;
+  private final boolean sendsParts;
 
   private final Map<GroupId, OpenedSpan> openedSpans = new LinkedHashMap<>();
   private final Map<GroupId, Response.Staged> answers = new LinkedHashMap<>();
   private BiConsumer<GroupId, Response> listener = (_, _) -> {};
-  private @Nullable Span unreadSpan = Span.ALL;
+  private @Nullable Bytes unreadKey = Span.ALL.start();
   private boolean reading;
   private int pendingCount;
   private boolean finished;
 
   StagingAttempt(
-      GatewayContext gateway, long schemaVersion, Contender contender, SpilledWrites spill) {
+      GatewayContext gateway,
+      long schemaVersion,
+      Contender contender,
+      SpilledWrites spill,
+      StagedChecks checks) {
     this.gateway = gateway;
     this.schemaVersion = schemaVersion;
     this.contender = contender;
-    this.spill = spill;
-    layout = gateway.node().getLayout();
+    StagingLimits limits = gateway.spillArea().getLimits();
+    sendsParts = gateway.node().isActive(ClusterFeature.STAGED_PARTS);
+    chunkReader =
+        new ChunkReader(
+            gateway.node().getLayout(),
+            spill,
+            checks,
+            limits.chunkWriteCount(),
+            sendsParts && spill.getKeyBytes() <= limits.getMaxStagedKeyBytes());
   }
 
   /** Returns the groups that may hold locks of this attempt. */
@@ -106,84 +105,56 @@ final class StagingAttempt {
   }
 
   private void continueStaging() {
-    Span span = unreadSpan;
+    Bytes key = unreadKey;
     if (finished || reading) {
       return;
     }
-    if (span == null && pendingCount == 0) {
+    if (key == null && pendingCount == 0) {
       finishAttempt(GroupDescriptor.SYSTEM_GROUP, new Response.Done());
-    } else if (span != null && pendingCount < MAX_PENDING_CHUNKS) {
+    } else if (key != null && pendingCount < MAX_PENDING_CHUNKS) {
       reading = true;
       StoreView view = gateway.spillArea().openView();
       gateway
           .node()
-          .offloadRead(WorkClass.READ, view, () -> readChunks(view, span), this::sendChunks);
+          .offloadRead(
+              WorkClass.READ, view, () -> chunkReader.readChunks(view, key), this::sendChunks);
     }
   }
 
-  /** Runs off the node loop. */
-  private List<PackedWrites> readChunks(StoreView view, Span span) {
-    int chunkWriteCount = gateway.spillArea().getLimits().chunkWriteCount();
-    List<Write> writes =
-        spill.readWrites(
-            view,
-            new ReadRequest.Scan(
-                span, false, CHUNKS_PER_READ * chunkWriteCount, CHUNKS_PER_READ * MAX_CHUNK_BYTES));
-    List<PackedWrites> chunks = new ArrayList<>();
-    for (PackedWrites run : PackedWrites.pack(writes).splitByKeySpace()) {
-      int valueBytes = Math.max(1, spill.getValueSizes().estimateValueBytes(run.getKey(0)));
-      int writeCount = Math.clamp(MAX_SUPERSEDED_BYTES / valueBytes, 1, chunkWriteCount);
-      for (int start = 0; start < run.size(); start += chunks.getLast().size()) {
-        int end =
-            Math.min(
-                start + writeCount,
-                run.findCeilingIndex(layout.locateSegment(run.getKey(start)).span().end()));
-        while (end - start > 1 && run.subList(start, end).getSizeBytes() > MAX_CHUNK_BYTES) {
-          end -= Math.max(1, (end - start) / 8);
-        }
-        chunks.add(run.subList(start, end));
-      }
-    }
-    return chunks;
-  }
-
-  private void sendChunks(@Nullable List<PackedWrites> chunks) {
+  private void sendChunks(@Nullable List<ChunkReader.Chunk> chunks) {
     reading = false;
     if (chunks == null) {
       finishAttempt(
           GroupDescriptor.SYSTEM_GROUP,
           new Response.Conflict("the gateway could not read its spilled writes"));
     } else if (!finished) {
-      unreadSpan =
-          chunks.isEmpty()
-              ? null
-              : new Span(chunks.getLast().getCoveringSpan().end(), Span.ALL.end());
+      unreadKey = chunks.isEmpty() ? null : chunks.getLast().endKey();
       pendingCount += chunks.size();
       chunks.forEach(this::enqueueChunk);
       continueStaging();
     }
   }
 
-  /**
-   * A lock table queues one request per holder, so chunks follow the answer that locks their span.
-   */
-  private void enqueueChunk(PackedWrites chunk) {
-    Layout.Segment segment = layout.locateSegment(chunk.getKey(0));
-    GroupId group = segment.route().getGroupId();
-    StagedSpan covering = spill.getCoveringSpan(chunk.getKey(0));
-    StagedSpan span =
-        new StagedSpan(
-            requireNonNull(covering.span().intersect(segment.span())), covering.hasDeletions());
-    Request.Stage request = new Request.Stage(group, schemaVersion, contender, span, chunk);
+  /** Chunks that lock a span follow the answer to the first of them, which may have to wait. */
+  private void enqueueChunk(ChunkReader.Chunk chunk) {
+    GroupId group = chunk.group();
+    Request.ToGroup request =
+        sendsParts
+            ? new Request.StagePart(
+                group, schemaVersion, contender, chunk.span(), chunk.locksKeys(), chunk.part())
+            : new Request.Stage(
+                group, schemaVersion, contender, chunk.span(), chunk.part().writes());
     OpenedSpan opened = openedSpans.get(group);
     CompletableFuture<Void> answered =
         opened == null ? sendChunk(request) : opened.locked().thenCompose(_ -> sendChunk(request));
-    if (opened == null || !opened.span().equals(span)) {
-      openedSpans.put(group, new OpenedSpan(span, answered));
+    if (opened == null || !opened.span().equals(chunk.span())) {
+      CompletableFuture<Void> earlier =
+          opened == null ? CompletableFuture.completedFuture(null) : opened.locked();
+      openedSpans.put(group, new OpenedSpan(chunk.span(), chunk.locksKeys() ? earlier : answered));
     }
   }
 
-  private CompletableFuture<Void> sendChunk(Request.Stage request) {
+  private CompletableFuture<Void> sendChunk(Request.ToGroup request) {
     CompletableFuture<Void> answered = new CompletableFuture<>();
     if (!finished) {
       gateway
@@ -206,7 +177,10 @@ final class StagingAttempt {
       continueStaging();
     } else {
       boolean lostLocks =
-          response instanceof Response.Staged || response instanceof Response.Conflict;
+          response instanceof Response.Staged
+              || (response instanceof Response.Conflict
+                  && !response.equals(Response.Conflict.READ_CHANGED)
+                  && !response.equals(Response.Conflict.LOCK_LOST));
       finishAttempt(group, lostLocks ? new Response.Refused() : response);
     }
   }

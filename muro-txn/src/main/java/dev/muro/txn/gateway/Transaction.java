@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.Invariants;
@@ -10,11 +11,11 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.BlockSnapshot;
-import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.api.FilteredSpan;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -32,9 +33,7 @@ import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.StatementDeadline;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
@@ -69,7 +68,8 @@ final class Transaction implements KvTransaction {
     this.transformer = transformer;
     CommitSubmission previousCommit = previousAttempt == null ? null : previousAttempt.submission;
     previousDecline = previousCommit == null ? null : previousCommit.getDecline();
-    buffer = new WriteBuffer(gateway.spillArea());
+    buffer =
+        new WriteBuffer(gateway.spillArea(), gateway.node().isActive(ClusterFeature.STAGED_PARTS));
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
     long priority = previousAttempt == null ? 0 : previousAttempt.owner.getPriority();
@@ -122,7 +122,9 @@ final class Transaction implements KvTransaction {
 
   CompletableFuture<List<ReadResult>> startRead(ReadRound read, @Nullable HiddenWrites hidden) {
     localFence.checkReads(read.requests());
-    buffer.reserveReads(read.requests().size());
+    if (!buffer.reserveReads(read.requests().size())) {
+      session.getReadSet().recordMemoryShortage();
+    }
     return readThroughBuffer(read, hidden);
   }
 
@@ -135,7 +137,7 @@ final class Transaction implements KvTransaction {
   public void verifyAssumptions() {
     started = true;
     checkNotEnded();
-    List<Condition> conditions = buffer.takeAssumptions();
+    List<Condition> conditions = buffer.getAssumptions().takeConditions();
     List<Bytes> operationKeys = buffer.listOperationKeys();
     buffer.reserveReads(conditions.size() + operationKeys.size());
     ConditionVerifier.verifyConditions(
@@ -162,7 +164,7 @@ final class Transaction implements KvTransaction {
       buffer.reserveReads(updatedKeys.size());
       Futures.await(submitRead(() -> applyOperations(updatedKeys)));
     }
-    session.requireRowLocks();
+    session.getReadSet().requireRowLocks();
   }
 
   @Override
@@ -289,7 +291,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public int getReadCount() {
-    return session.getReadCount();
+    return session.getReadSet().getReadCount();
   }
 
   @Override
@@ -301,28 +303,11 @@ final class Transaction implements KvTransaction {
 
   @Override
   public @Nullable DeferredWrites beginDeferredWrites() {
-    if (!buffer.beginDeferral()) {
-      return null;
-    }
-    return new DeferredWrites() {
-      @Override
-      public CompletableFuture<Void> verifyWrites() {
-        CommitPart part = buffer.toDeferredPart();
-        return reservePart(part, () -> buffer.endDeferral(false))
-            .thenAccept(
-                isReserved -> {
-                  if (!isReserved) {
-                    throw new ConditionFailedException(part.listRanges().getFirst().start());
-                  }
-                });
-      }
+    return buffer.beginDeferral() ? new BulkReservations(this, buffer) : null;
+  }
 
-      @Override
-      public boolean undoWrites() {
-        buffer.endDeferral(true);
-        return !ended.get();
-      }
-    };
+  boolean hasEnded() {
+    return ended.get();
   }
 
   @Override
@@ -337,8 +322,13 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public boolean hasRoomForConditions() {
+    return buffer.hasRoomForCondition();
+  }
+
+  @Override
   public boolean requireAbsent(Bytes key) {
-    boolean hasRoom = !buffer.hasManyConditions();
+    boolean hasRoom = buffer.hasRoomForCondition();
     if (hasRoom) {
       buffer.addCondition(key, false);
     }
@@ -377,7 +367,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<Boolean> reserveDelta(Bytes key, Bytes delta) {
-    if (!buffer.acceptsOperation(key)) {
+    if (!buffer.acceptsReservation(key)) {
       return CompletableFuture.completedFuture(false);
     }
     Write write = new Write(key, delta, Write.Kind.DELTA);
@@ -399,28 +389,28 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
-    if (buffer.hasManyConditions() || owner.hasReleasedSavepoint()) {
-      return CompletableFuture.completedFuture(false);
-    }
-    Set<Condition> unchecked = new LinkedHashSet<>();
-    for (Bytes key : keys) {
-      // A condition or operation that is left to the commit makes the transaction fail by itself.
-      Boolean known = buffer.findPresence(key);
-      if (known == null) {
-        unchecked.add(new Condition(key, true, null));
-      } else if (!known) {
-        return CompletableFuture.completedFuture(false);
-      }
-    }
-    return unchecked.isEmpty()
-        ? CompletableFuture.completedFuture(true)
-        : reservePart(
-            new CommitPart(List.of(), List.copyOf(unchecked), List.of()),
-            () -> unchecked.forEach(condition -> buffer.addCondition(condition.key(), true)));
+  public boolean acceptsDelta(Bytes key) {
+    return buffer.findWrite(key) == null;
   }
 
-  private CompletableFuture<Boolean> reservePart(CommitPart part, Runnable onReserved) {
+  @Override
+  public int getMaxDeltaCount() {
+    return buffer.countFreeDeltas();
+  }
+
+  @Override
+  public boolean addDeltas(List<KeyValue> deltas, boolean areReserved) {
+    return new BulkReservations(this, buffer).addDeltas(deltas, areReserved);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
+    return buffer.hasManyConditions() || owner.hasReleasedSavepoint()
+        ? CompletableFuture.completedFuture(false)
+        : new BulkReservations(this, buffer).lockPresence(keys);
+  }
+
+  CompletableFuture<Boolean> reservePart(CommitPart part, Runnable onReserved) {
     started = true;
     if (ended.get()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
@@ -504,7 +494,10 @@ final class Transaction implements KvTransaction {
       }
       commit =
           new CommitSubmission(
-              gateway, session, buffer, buffer.finishSpilling(this::checkNotEnded));
+              gateway,
+              session,
+              buffer,
+              buffer.finishSpilling(session.getReadSet().hasStagedReads(), this::checkNotEnded));
       if (!started) {
         commit.prefetchRows();
       }

@@ -27,6 +27,16 @@ final class TransactionSpill {
     return writes;
   }
 
+  /** A commit that stages only deltas and checks has an instance without a write. */
+  SpilledWrites getOrCreateWrites() {
+    SpilledWrites current = writes;
+    if (current == null) {
+      current = area.createSpill(valueSizes);
+      writes = current;
+    }
+    return current;
+  }
+
   boolean isEmpty() {
     return writes == null;
   }
@@ -35,17 +45,14 @@ final class TransactionSpill {
     return sizeBytes;
   }
 
-  /**
-   * Returns the size of {@code added} once the store can take them, or fails with 54000 or 53100.
-   */
-  long reserveSpace(List<Write> added) {
+  /** Returns once the store can take {@code added}, or fails with 54000 or 53100. */
+  void reserveSpace(List<Write> added) {
     long addedBytes = computeSizeBytes(added);
     if (sizeBytes + addedBytes > area.getLimits().totalBytes()) {
       throw StagingLimits.createSizeError(area.getLimits().totalBytes());
     }
     area.checkDiskSpace();
     area.awaitCapacity();
-    return addedBytes;
   }
 
   private static long computeSizeBytes(List<Write> added) {
@@ -58,11 +65,7 @@ final class TransactionSpill {
     if (added.isEmpty()) {
       return;
     }
-    SpilledWrites current = writes;
-    if (current == null) {
-      current = area.createSpill(valueSizes);
-      writes = current;
-    }
+    SpilledWrites current = getOrCreateWrites();
     try {
       current.addWrites(added, isUndoable && needsJournal);
       sizeBytes += computeSizeBytes(added);

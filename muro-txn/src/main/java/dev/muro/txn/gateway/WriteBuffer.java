@@ -11,6 +11,7 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
@@ -51,15 +52,6 @@ final class WriteBuffer {
    */
   private static final int MAX_SMALL_COUNT = 128;
 
-  /** A replica applies an entry in one task of its loop. A commit with more writes is staged. */
-  private static final int MAX_ENTRY_WRITE_COUNT = 32_768;
-
-  /** The same for writes that supersede a stored value, which take four times as long. */
-  private static final int MAX_ENTRY_SUPERSEDING_COUNT = MAX_ENTRY_WRITE_COUNT / 4;
-
-  /** Bounds the keys in {@link #assumptions}, which outlast a spill. */
-  private static final int MAX_ASSUMPTION_BYTES = 1 << 20;
-
   /** A write is also held in the commit's request and in its encoded message. */
   private static final int COPY_COUNT = 3;
 
@@ -83,10 +75,6 @@ final class WriteBuffer {
   /** The keys of {@link #operations} whose delta changes nothing. */
   private final Set<Bytes> guardedKeys = new HashSet<>(0);
 
-  /** The state before the open {@code DeferredWrites}, and the keys that those insert. */
-  private record Deferral(
-      KvSavepoint savepoint, Set<Bytes> earlierConditionKeys, Set<Bytes> insertedKeys) {}
-
   private @Nullable Deferral deferral;
 
   /**
@@ -101,8 +89,7 @@ final class WriteBuffer {
   /** One for each open statement snapshot. */
   private final List<HiddenWrites> snapshots = new ArrayList<>(0);
 
-  /** The conditions since the last {@link #takeAssumptions}, or null if they are too many. */
-  private @Nullable List<Condition> assumptions = new ArrayList<>();
+  private final Assumptions assumptions = new Assumptions();
 
   /** Whether a savepoint has undone an operation, whose reservation stays at its leader. */
   private boolean hasUndoneOperation;
@@ -114,31 +101,37 @@ final class WriteBuffer {
   private int readCount;
   private final ValueSizes valueSizes = new ValueSizes();
 
-  /** The size of the conditions and of {@link #writes}. */
-  private long sizeBytes;
+  private final BufferSizes sizes = new BufferSizes();
 
-  private long writeBytes;
-  private long assumptionBytes;
-
-  /** The estimated size of the stored values that {@link #writes} supersede. */
-  private long supersededBytes;
-
-  private int supersedingCount;
+  /** Whether the commit may stage deltas, conditions and reads. */
+  private final boolean mayStageChecks;
 
   /** The older writes, which {@link #writes} override. No key with an operation is among them. */
   private final TransactionSpill spill;
 
-  WriteBuffer(SpillArea spillArea) {
+  WriteBuffer(SpillArea spillArea, boolean mayStageChecks) {
+    this.mayStageChecks = mayStageChecks;
     this.spillArea = spillArea;
     spill = new TransactionSpill(spillArea, valueSizes);
     this.memory = spillArea.openAccount();
   }
 
-  /** Accounts for {@code count} more entries of the read set, or fails with 53200. */
-  void reserveReads(int count) {
+  /**
+   * Accounts for {@code count} more entries of the read set, or fails with 53200. Returns false if
+   * memory is short, and spans should cover them.
+   */
+  boolean reserveReads(int count) {
+    StagingLimits limits = spillArea.getLimits();
+    int earlierCount = readCount;
     // Beyond this limit, one span covers many reads.
-    readCount = Math.min(readCount + count, spillArea.getLimits().keyLockCount());
+    readCount = Math.min(readCount + count, limits.getMaxStagedKeyCount());
+    if (readCount > limits.keyLockCount() && memory.tryGrowTo(estimateHeapBytes())) {
+      return true;
+    }
+    boolean isWithinEntry = readCount <= limits.keyLockCount();
+    readCount = Math.min(readCount, Math.max(earlierCount, limits.keyLockCount()));
     memory.growTo(estimateHeapBytes());
+    return isWithinEntry;
   }
 
   /** Releases the memory and the spill. Thread-safe. */
@@ -149,14 +142,15 @@ final class WriteBuffer {
 
   private long estimateHeapBytes() {
     SpilledWrites spilled = spill.getWrites();
-    return COPY_COUNT * sizeBytes
+    return COPY_COUNT * (sizes.getPlainBytes() + sizes.getConditionBytes())
+        + 2 * sizes.getDeltaBytes()
         + undoLog.getHeapBytes()
         + (spilled == null ? 0 : spilled.getHeapBytes())
         + ENTRY_HEAP_BYTES
             * (writes.size()
                 + conditions.size()
                 + readCount
-                + (spill.isEmpty() || assumptions == null ? 0 : assumptions.size()));
+                + (spill.isEmpty() ? 0 : assumptions.getRetainedCount()));
   }
 
   ValueSizes getValueSizes() {
@@ -184,7 +178,7 @@ final class WriteBuffer {
       addCondition(key, false);
       addWrite(key, value);
     } else {
-      recordAssumption(key, false);
+      assumptions.addCondition(key, false);
       putWrite(new Write(key, value, Write.Kind.INSERT));
     }
   }
@@ -200,8 +194,7 @@ final class WriteBuffer {
 
   /** Returns the write that {@code write} replaces. */
   private @Nullable Write putWrite(Write write) {
-    chargeBytes(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
-    writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
+    sizes.checkRoom(write.getSizeBytes() + KEY_OVERHEAD_BYTES);
     if (!snapshots.isEmpty()
         && !needsOperation(writes.getOrDefault(write.key(), new Write(write.key(), null)))) {
       snapshots.forEach(snapshot -> snapshot.recordWrite(write.key(), this::findWrite));
@@ -211,11 +204,9 @@ final class WriteBuffer {
     if (replaced == null || !needsOperation(replaced)) {
       undoLog.recordWrite(write.key(), replaced);
     }
-    subtractSize(replaced);
+    sizes.replaceWrite(replaced, write);
     if (replaced == null && spill.isEmpty()) {
-      int valueBytes = valueSizes.estimateValueBytes(write.key());
-      supersededBytes += valueBytes;
-      supersedingCount += valueBytes > 0 || write.value() == null ? 1 : 0;
+      sizes.recordSupersession(write, valueSizes.estimateValueBytes(write.key()));
     }
     return replaced;
   }
@@ -239,24 +230,8 @@ final class WriteBuffer {
     snapshot.close();
   }
 
-  private void recordAssumption(Bytes key, boolean present) {
-    assumptionBytes += key.length() + KEY_OVERHEAD_BYTES;
-    if (assumptions != null && assumptionBytes < MAX_ASSUMPTION_BYTES) {
-      assumptions.add(new Condition(key, present, null));
-    } else {
-      assumptions = null;
-    }
-  }
-
-  /** Returns the conditions since the last call, or fails if they were too many. */
-  List<Condition> takeAssumptions() {
-    List<Condition> taken = assumptions;
-    if (taken == null) {
-      throw new ConditionFailedException(Bytes.EMPTY);
-    }
-    assumptions = new ArrayList<>();
-    assumptionBytes = 0;
-    return taken;
+  Assumptions getAssumptions() {
+    return assumptions;
   }
 
   List<Bytes> listOperationKeys() {
@@ -294,29 +269,17 @@ final class WriteBuffer {
       undoneDeltas.put(key, operation);
     }
     absentKeys.remove(key);
-    subtractSize(writes.remove(key));
-    earlier.ifPresent(
-        write -> {
-          writes.put(key, write);
-          sizeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
-          writeBytes += write.getSizeBytes() + KEY_OVERHEAD_BYTES;
-        });
-  }
-
-  private void subtractSize(@Nullable Write removed) {
-    if (removed != null) {
-      sizeBytes -= removed.getSizeBytes() + KEY_OVERHEAD_BYTES;
-      writeBytes -= removed.getSizeBytes() + KEY_OVERHEAD_BYTES;
-    }
+    sizes.replaceWrite(writes.remove(key), earlier.orElse(null));
+    earlier.ifPresent(write -> writes.put(key, write));
   }
 
   /** Checks {@code key} against the buffer, or defers the check if the buffer doesn't decide it. */
   void addCondition(Bytes key, boolean present) {
     Boolean known = findPresence(key);
     if (known == null) {
-      chargeBytes(key.length());
+      sizes.addCondition(key.length());
       conditions.put(key, new Condition(key, present, null));
-      recordAssumption(key, present);
+      assumptions.addCondition(key, present);
     } else if (known != present) {
       throw new ConditionFailedException(key);
     }
@@ -340,13 +303,51 @@ final class WriteBuffer {
     return !hasUndoneOperation && findWrite(key) == null && operations.size() < MAX_TRANSFORMS;
   }
 
+  /** A commit that is not staged limits the total size of its deltas' rows, and these are few. */
+  boolean acceptsReservation(Bytes key) {
+    return acceptsOperation(key)
+        || (stagesDeltas() && findWrite(key) == null && tryMakeRoomForDeltas(1, key.length()));
+  }
+
+  private boolean stagesDeltas() {
+    return mayStageChecks && spillArea.getLimits().exceedsEntry(sizes.getDeltaCount(), 0);
+  }
+
+  /** Returns the deltas that may have to fit into one log entry with further ones. */
+  List<Write> listEntryDeltas() {
+    return stagesDeltas()
+        ? List.of()
+        : operations.keySet().stream().map(writes::get).filter(Write::isDelta).toList();
+  }
+
+  /** Returns a bound on the count that {@link #tryMakeRoomForDeltas} accepts. */
+  int countFreeDeltas() {
+    int maxCount = mayStageChecks ? spillArea.getLimits().getMaxStagedKeyCount() / 2 : 0;
+    return hasUndoneOperation || undoLog.hasSavepoint()
+        ? 0
+        : Math.max(MAX_DELTAS, maxCount) - operations.size();
+  }
+
+  boolean tryMakeRoomForDeltas(int count, long byteCount) {
+    return count <= countFreeDeltas()
+        && sizes.getDeltaBytes() + byteCount <= KvTransaction.MAX_WRITE_BYTES
+        && memory.tryGrowTo(estimateHeapBytes() + 2 * byteCount + ENTRY_HEAP_BYTES * count);
+  }
+
   boolean addDelta(Bytes key, Bytes delta) {
-    if (hasUndoneOperation || findWrite(key) != null || operations.size() >= MAX_DELTAS) {
+    if (hasUndoneOperation
+        || findWrite(key) != null
+        || (operations.size() >= MAX_DELTAS && !tryMakeRoomForDeltas(1, delta.length()))) {
       return false;
     }
-    putWrite(new Write(key, delta, Write.Kind.DELTA));
-    operations.put(key, delta);
+    putDelta(new Write(key, delta, Write.Kind.DELTA));
     return true;
+  }
+
+  /** Adds {@code delta}, for which there is room, and whose key has no write. */
+  void putDelta(Write delta) {
+    putWrite(delta);
+    operations.put(delta.key(), delta.getDelta());
   }
 
   boolean addGuard(Bytes key, Bytes guard) {
@@ -364,7 +365,7 @@ final class WriteBuffer {
         || !guardedKeys.remove(key)) {
       return null;
     }
-    subtractSize(writes.remove(key));
+    sizes.replaceWrite(writes.remove(key), null);
     return operations.remove(key);
   }
 
@@ -401,7 +402,7 @@ final class WriteBuffer {
     if (!acceptsOperation(key) || undoLog.hasSavepoint()) {
       return false;
     }
-    chargeBytes(key.length() + operation.length());
+    sizes.addCondition(key.length() + operation.length());
     addWrite(key, PLACEHOLDER);
     // An earlier condition without a write requires presence, which this one includes.
     conditions.put(key, new Condition(key, true, operation));
@@ -424,6 +425,16 @@ final class WriteBuffer {
     return conditions.size() >= spillArea.getLimits().keyLockCount();
   }
 
+  /** Returns whether the commit can take further conditions, possibly by staging them. */
+  boolean hasRoomForCondition() {
+    StagingLimits limits = spillArea.getLimits();
+    return !hasManyConditions()
+        || (mayStageChecks
+            && conditions.size() < limits.getMaxStagedKeyCount()
+            && sizes.getConditionBytes() < limits.getMaxStagedKeyBytes() / 2
+            && memory.tryGrowTo(estimateHeapBytes()));
+  }
+
   /**
    * Moves the writes to the store if there are too many, or memory is short. Returns whether it
    * did. Not for the node loop.
@@ -432,10 +443,19 @@ final class WriteBuffer {
     // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
     // collector.
     int bufferBytes = spillArea.getLimits().bufferBytes();
-    boolean isFull = writeBytes > bufferBytes / (spill.isEmpty() || undoLog.hasSavepoint() ? 1 : 8);
+    long plainBytes = sizes.getPlainBytes();
+    // Each spill copies the deltas, which stay.
+    boolean isFull =
+        spill.isEmpty()
+            ? plainBytes + sizes.getDeltaBytes() > bufferBytes
+            : plainBytes
+                > Math.clamp(
+                    sizes.getDeltaBytes(),
+                    bufferBytes / (undoLog.hasSavepoint() ? 1 : 8),
+                    bufferBytes);
     isFull =
         isFull
-            || (writeBytes > MIN_SPILL_BYTES
+            || (plainBytes > MIN_SPILL_BYTES
                 && !undoLog.hasSavepoint()
                 && !memory.tryGrowTo(estimateHeapBytes()));
     if (isFull && deferral != null) {
@@ -452,11 +472,14 @@ final class WriteBuffer {
    * Returns null for a small transaction. Otherwise spills all writes but those with an operation,
    * and waits for the memory to stage them.
    */
-  @Nullable SpilledWrites finishSpilling(Runnable cancellationCheck) {
-    if (!spill.isEmpty()
-        || writes.size() > MAX_ENTRY_WRITE_COUNT
-        || supersedingCount > MAX_ENTRY_SUPERSEDING_COUNT
-        || supersededBytes > spillArea.getLimits().bufferBytes()) {
+  @Nullable SpilledWrites finishSpilling(boolean hasStagedReads, Runnable cancellationCheck) {
+    StagingLimits limits = spillArea.getLimits();
+    boolean stagesChecks =
+        hasStagedReads
+            || (mayStageChecks && limits.exceedsEntry(sizes.getDeltaCount(), conditions.size()));
+    if (stagesChecks
+        || !spill.isEmpty()
+        || sizes.exceedsEntry(writes.size(), limits.bufferBytes())) {
       undoLog.clear();
       spillWrites();
       memory.awaitGrowth(
@@ -464,7 +487,7 @@ final class WriteBuffer {
               + COPY_COUNT * Math.min(spill.getSizeBytes(), StagingAttempt.MAX_PENDING_BYTES),
           cancellationCheck);
     }
-    return spill.getWrites();
+    return stagesChecks ? spill.getOrCreateWrites() : spill.getWrites();
   }
 
   /** Thread-safe. */
@@ -484,14 +507,13 @@ final class WriteBuffer {
       return;
     }
     moved.forEach(this::checkOperation);
-    long movedBytes = spill.reserveSpace(moved);
+    spill.reserveSpace(moved);
     undoLog.spillWrites(writes, retainedKeys, spill);
     List<Write> retained = retainedKeys.stream().map(writes::get).filter(Objects::nonNull).toList();
     writes.clear();
     absentKeys.clear();
     retained.forEach(write -> writes.put(write.key(), write));
-    writeBytes -= movedBytes;
-    sizeBytes -= movedBytes;
+    moved.forEach(write -> sizes.replaceWrite(write, null));
     memory.shrinkTo(estimateHeapBytes());
   }
 
@@ -501,7 +523,8 @@ final class WriteBuffer {
         || undoLog.hasSavepoint()
         || hasUndoneOperation
         || hasManyConditions()
-        || Math.max(writeBytes, supersededBytes) > spillArea.getLimits().bufferBytes() / 2) {
+        || Math.max(sizes.getPlainBytes() + sizes.getDeltaBytes(), sizes.getSupersededBytes())
+            > spillArea.getLimits().bufferBytes() / 2) {
       return false;
     }
     deferral =
@@ -512,16 +535,8 @@ final class WriteBuffer {
 
   /** Returns the deferral's inserts and conditions with all deltas, whose total size is limited. */
   CommitPart toDeferredPart() {
-    Deferral current = requireNonNull(deferral);
-    NavigableMap<Bytes, Write> locked = new TreeMap<>();
-    Map<Bytes, Condition> checked = new LinkedHashMap<>(conditions);
-    checked.keySet().removeAll(current.earlierConditionKeys());
-    for (Bytes key : current.insertedKeys()) {
-      locked.put(key, new Write(key, Bytes.EMPTY));
-      checked.put(key, new Condition(key, false, null));
-    }
-    operations.keySet().forEach(key -> locked.put(key, requireNonNull(writes.get(key))));
-    return new CommitPart(List.copyOf(locked.values()), List.copyOf(checked.values()), List.of());
+    return requireNonNull(deferral)
+        .toCommitPart(conditions, operations.keySet().stream().map(writes::get).toList());
   }
 
   void endDeferral(boolean undoesWrites) {
@@ -577,16 +592,5 @@ final class WriteBuffer {
     if (operations.containsKey(key)) {
       throw new ConditionFailedException(key);
     }
-  }
-
-  private void chargeBytes(int byteCount) {
-    if (sizeBytes + byteCount > KvTransaction.MAX_WRITE_BYTES) {
-      throw new MuroException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "one write and the transaction's deferred checks exceed the limit of "
-              + KvTransaction.MAX_WRITE_BYTES
-              + " bytes");
-    }
-    sizeBytes += byteCount;
   }
 }

@@ -91,6 +91,7 @@ public final class LockHolder {
   private @Nullable Long admissionWaitStartNanos;
 
   private final List<StagedSpan> stagedSpans = new ArrayList<>(0);
+  private @Nullable StagedKeys stagedKeys;
   private boolean hasEscalated;
   private long readBytes;
   private Set<Bytes> chainedKeys = Set.of();
@@ -147,9 +148,26 @@ public final class LockHolder {
     return restored != null && restored.contains(read.range().toSpan());
   }
 
-  /** Returns the locked spans in which the transaction has staged writes, as a modifiable list. */
+  /** Returns the spans that cover the transaction's staged chunks, as a modifiable list. */
   public List<StagedSpan> getStagedSpans() {
     return stagedSpans;
+  }
+
+  /** Returns null unless this holder has staged a chunk, which that of a later leader has not. */
+  public @Nullable StagedKeys findStagedKeys() {
+    return stagedKeys;
+  }
+
+  StagedKeys getOrCreateStagedKeys() {
+    if (stagedKeys == null) {
+      stagedKeys = new StagedKeys();
+    }
+    return stagedKeys;
+  }
+
+  /** Returns whether a request of it is queued for locks. */
+  public boolean isWaiting() {
+    return request != null;
   }
 
   /** Returns the size of the rows that were read under these locks. */

@@ -8,9 +8,9 @@ import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,13 @@ final class LockIndex {
   private final Map<LockHolder, List<KeyLock>> keyLocksByHolder = new HashMap<>();
   private final Map<LockHolder, SpanLocks> spanLocksByHolder = new LinkedHashMap<>();
   private final Map<LockHolder, PackedWrites> packedLocksByHolder = new LinkedHashMap<>();
+
+  private final Map<LockHolder, StagedKeys> stagedLocksByHolder = new LinkedHashMap<>();
+
+  /** Makes the plain writes of {@code keys}, also later ones, locks of {@code holder}. */
+  void addStagedLocks(LockHolder holder, StagedKeys keys) {
+    stagedLocksByHolder.put(holder, keys);
+  }
 
   /** See {@link LockTable#holdWriteLocks}. */
   void addWriteLocks(LockHolder holder, PackedWrites writes) {
@@ -163,6 +171,9 @@ final class LockIndex {
       sampleIndexes(writes.size(), maxCount)
           .forEach(index -> sample.add(Lock.ofKey(writes.get(index).key(), LockMode.WRITE)));
     }
+    if (stagedLocksByHolder.containsKey(holder)) {
+      holder.getStagedSpans().stream().limit(maxCount).map(Lock::ofStagedSpan).forEach(sample::add);
+    }
     SpanLocks spans = spanLocksByHolder.get(holder);
     if (spans != null) {
       spans.savepointNumbers().keySet().stream().limit(maxCount).forEach(sample::add);
@@ -184,6 +195,7 @@ final class LockIndex {
   void removeLocks(LockHolder holder) {
     spanLocksByHolder.remove(holder);
     packedLocksByHolder.remove(holder);
+    stagedLocksByHolder.remove(holder);
     List<KeyLock> removed = keyLocksByHolder.remove(holder);
     if (removed != null) {
       removed.forEach(this::unlinkLock);
@@ -213,24 +225,25 @@ final class LockIndex {
         .collect(Collectors.toSet());
   }
 
-  void removeKeyLock(LockHolder holder, Bytes key, LockMode mode) {
-    Iterator<KeyLock> held = keyLocksByHolder.getOrDefault(holder, List.of()).iterator();
-    while (held.hasNext()) {
-      KeyLock lock = held.next();
-      if (lock.mode == mode && lock.lockedKey.key.equals(key)) {
+  void removeKeyLocks(LockHolder holder, Collection<Bytes> keys, LockMode mode) {
+    List<KeyLock> held = keyLocksByHolder.getOrDefault(holder, new ArrayList<>(0));
+    Predicate<KeyLock> isRemoved = lock -> lock.mode == mode && keys.contains(lock.lockedKey.key);
+    for (KeyLock lock : held) {
+      if (isRemoved.test(lock)) {
         unlinkLock(lock);
         if (mode == LockMode.DELTA) {
-          holder.recordDroppedDelta(key, lock.savepointNumber);
+          holder.recordDroppedDelta(lock.lockedKey.key, lock.savepointNumber);
         }
-        held.remove();
       }
     }
+    held.removeIf(isRemoved);
   }
 
   /** Returns whether {@code holder} has a lock that conflicts with a lock in {@code other}. */
   boolean blocksAny(LockHolder holder, LockIndex other) {
     return spanLocksByHolder.containsKey(holder)
         || packedLocksByHolder.containsKey(holder)
+        || stagedLocksByHolder.containsKey(holder)
         || keyLocksByHolder.getOrDefault(holder, List.of()).stream()
             .map(
                 held ->
@@ -243,7 +256,10 @@ final class LockIndex {
   /** Returns the holders, other than {@code requester}, that conflict with any of {@code locks}. */
   Set<LockHolder> findConflicts(LockHolder requester, List<Lock> locks) {
     Set<LockHolder> conflicts = new LinkedHashSet<>();
-    if (lockedKeys.isEmpty() && spanLocksByHolder.isEmpty() && packedLocksByHolder.isEmpty()) {
+    if (lockedKeys.isEmpty()
+        && spanLocksByHolder.isEmpty()
+        && packedLocksByHolder.isEmpty()
+        && stagedLocksByHolder.isEmpty()) {
       return conflicts;
     }
     Map<LockKind, List<Span>> spansByKind = Map.of();
@@ -272,6 +288,12 @@ final class LockIndex {
           if (!holder.equals(requester)
               && locks.stream()
                   .anyMatch(lock -> conflicts(spans, lock) && !passesHolder(lock.mode(), holder))) {
+            conflicts.add(holder);
+          }
+        });
+    stagedLocksByHolder.forEach(
+        (holder, keys) -> {
+          if (!holder.equals(requester) && locks.stream().anyMatch(keys::conflictsWith)) {
             conflicts.add(holder);
           }
         });

@@ -7,7 +7,9 @@ import dev.muro.txn.api.FieldLock;
 import dev.muro.txn.lock.LockHolder.RequestKind;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.protocol.Write;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -274,11 +276,38 @@ public final class LockTable {
   }
 
   /**
-   * Drops the delta lock of {@code holder} on {@code key}. Two holders that kept theirs while they
-   * ask for the value would deadlock. Waiting requests are evaluated with the holder's next one.
+   * Takes the locks of the {@code writes} of a staged chunk in {@code span}: on their keys if
+   * {@code locksKeys}, and else on the span. It only records the {@code deltas}, which have their
+   * own.
    */
-  public void dropDeltaLock(LockHolder holder, Bytes key) {
-    heldLocks.removeKeyLock(holder, key, LockMode.DELTA);
+  public void holdChunkLocks(
+      LockHolder holder,
+      StagedSpan span,
+      boolean locksKeys,
+      PackedWrites writes,
+      List<Write> deltas) {
+    StagedKeys keys = holder.getOrCreateStagedKeys();
+    if (!holder.getStagedSpans().contains(span)) {
+      holder.getStagedSpans().add(span);
+      if (!locksKeys) {
+        keys.lockedSpans.add(span.toRange());
+        holdLocks(holder, List.of(Lock.ofStagedSpan(span)));
+      }
+    }
+    if (locksKeys) {
+      keys.writes.addChunk(writes);
+      keys.deltas.addChunk(deltas);
+      heldLocks.addStagedLocks(holder, keys);
+    }
+  }
+
+  /**
+   * Drops the delta locks of {@code holder} on {@code keys}. Two holders that kept theirs while
+   * they ask for the value would deadlock. Waiting requests are evaluated with the holder's next
+   * one.
+   */
+  public void dropDeltaLocks(LockHolder holder, Set<Bytes> keys) {
+    heldLocks.removeKeyLocks(holder, keys, LockMode.DELTA);
     wakeDependents(holder);
   }
 
@@ -286,9 +315,9 @@ public final class LockTable {
   public void passOnLocks(LockHolder holder, List<Bytes> keys) {
     for (Bytes key : keys) {
       heldLocks.addLock(holder, Lock.ofKey(key, LockMode.PASSED_ON));
-      heldLocks.removeKeyLock(holder, key, LockMode.CHAINED);
-      heldLocks.removeKeyLock(holder, key, LockMode.WRITE);
     }
+    heldLocks.removeKeyLocks(holder, keys, LockMode.CHAINED);
+    heldLocks.removeKeyLocks(holder, keys, LockMode.WRITE);
     wakeDependents(holder);
     evaluateRunnable();
   }

@@ -33,7 +33,10 @@ public record MirrorBatch(
   /** A null {@code chunk} reports a failed read, or keys that have left the group. */
   public record Load(@Nullable CacheChunk chunk) {}
 
-  /** The keys and spans that one log entry writes, at or above {@code timestamp}. */
+  /**
+   * The keys or the spans that one log entry writes, at or above {@code timestamp}. If it has both,
+   * the keys are sorted, and the spans only cover them.
+   */
   public record PendingWrite(long id, long timestamp, List<Bytes> keys, List<KeyRange> spans) {}
 
   /** The keys that a lease covers, and the schema versions that may read them. */

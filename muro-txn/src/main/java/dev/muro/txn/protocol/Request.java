@@ -280,6 +280,11 @@ public sealed interface Request {
     public List<KeyRange> listRanges() {
       return List.of(span.toRange());
     }
+
+    public StagePart toStagePart() {
+      CommitPart part = new CommitPart(writes, List.of(), List.of());
+      return new StagePart(group, schemaVersion, contender, span, false, part);
+    }
   }
 
   /** Reads the newest value of {@code key} without a lock, for {@code SnapshotRows}. */
@@ -463,4 +468,25 @@ public sealed interface Request {
    * leaders.
    */
   record JoinRound() implements Request {}
+
+  /**
+   * Like {@link Stage}, which it replaces. It also reserves the deltas of {@code part}, and checks
+   * and locks its conditions and reads, all of which are on single keys.
+   *
+   * @param span stands for these locks at a later leader
+   * @param locksKeys whether the writes lock only their keys, and not {@code span}
+   */
+  record StagePart(
+      GroupId group,
+      long schemaVersion,
+      Contender contender,
+      StagedSpan span,
+      boolean locksKeys,
+      CommitPart part)
+      implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return List.of(span.toRange());
+    }
+  }
 }

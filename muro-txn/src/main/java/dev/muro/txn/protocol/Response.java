@@ -158,7 +158,12 @@ public sealed interface Response {
   record OldestPrepare(long startTimestamp, long newestStartBelowHorizon) implements Response {}
 
   /** The transaction was wounded, or what it read has changed. Nothing was appended. */
-  record Conflict(String reason) implements Response {}
+  record Conflict(String reason) implements Response {
+    public static final Conflict READ_CHANGED =
+        new Conflict("a row that it read was changed concurrently");
+    public static final Conflict LOCK_LOST =
+        new Conflict("a row or table lock that it relies on was lost");
+  }
 
   /** The condition on {@code key} does not hold. Nothing was appended. */
   record ConditionFailed(Bytes key) implements Response {}

@@ -39,6 +39,11 @@ public final class LoadThrottle {
     return nowNanos >= nextStartNanos;
   }
 
+  /** Returns the time from {@code nowNanos} until {@link #mayStart} holds. */
+  long getDelayNanos(long nowNanos) {
+    return mayStart(nowNanos) ? 0 : nextStartNanos - nowNanos;
+  }
+
   /** Records that admitting a large commit took from {@code startNanos} to {@code endNanos}. */
   public void recordCommit(long startNanos, long endNanos) {
     nextStartNanos =

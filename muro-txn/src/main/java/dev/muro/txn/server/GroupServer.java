@@ -192,6 +192,7 @@ public final class GroupServer implements ReplicaStateMachine {
       case Response.NotLeader _, Response.WrongGroup _, Response.Waiting _ -> false;
       default ->
           !(request instanceof Request.Stage
+              || request instanceof Request.StagePart
               || (request instanceof Request.Commit commit && commit.appendsEntry()));
     };
   }

@@ -1,7 +1,5 @@
 package dev.muro.txn.server;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterFeature;
@@ -9,15 +7,16 @@ import dev.muro.common.Invariants;
 import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
+import dev.muro.txn.lock.StagedKeys;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
-import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.commit.CommitRows;
 import dev.muro.txn.server.commit.LatestRow;
+import dev.muro.txn.server.commit.OutcomeWrites;
 import dev.muro.txn.server.commit.PendingEntry;
 import dev.muro.txn.server.commit.PendingWrites;
 import dev.muro.txn.server.read.LocalCopy;
@@ -99,63 +98,54 @@ public final class LeaderLog {
     return append(commit, commit.timestamp(), writes, call);
   }
 
-  /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
-  public boolean appendPrepare(Command.Prepare prepare, Call call) {
+  /**
+   * Appends a prepare and answers {@code call} when it is applied. Returns false if rejected.
+   *
+   * @param stagedKeys those of its chunks, if it has any
+   */
+  public boolean appendPrepare(
+      Command.Prepare prepare, @Nullable StagedKeys stagedKeys, Call call) {
     checkNotClosed(prepare.timestamp());
-    return append(prepare, prepare.timestamp(), PendingEntry.Writes.of(prepare.writes()), call);
+    List<Write> writes = prepare.writes();
+    return append(
+        prepare,
+        prepare.timestamp(),
+        new PendingEntry.Writes(writes, writes, List.of(), stagedKeys),
+        call);
   }
 
-  /**
-   * Appends the outcome of the prepare that has {@code writes}. The results become visible at once.
-   * An abort has results too: it may let queued deltas into the store, which lacks them until then.
-   */
+  /** Appends the outcome of the prepare that has {@code writes}, which is visible at once. */
   public boolean appendResolve(Command.Resolve resolve, List<Write> writes, Call call) {
-    boolean committed = resolve.timestamp() != Request.Resolve.ABORTED;
-    long timestamp = resolve.timestamp();
-    if (writes instanceof PackedWrites) {
-      return append(
-          resolve,
-          timestamp,
-          new PendingEntry.Writes(committed ? writes : List.of(), writes, List.of()),
-          call);
-    }
     boolean mayEvaluate =
-        committed
-            && writes.size() <= CommitRows.MAX_ROW_COUNT
+        writes.size() <= CommitRows.MAX_ROW_COUNT
             && group.node().isActive(ClusterFeature.EVALUATED_WRITES);
-    List<Write> results = new ArrayList<>(writes.size());
-    List<Write> logged = new ArrayList<>(writes.size());
-    for (Write write : writes) {
-      LatestRow row =
-          write.isDelta() || (mayEvaluate && LatestRow.mayEvaluate(write))
-              ? readLatestRow(write.key(), resolve.id())
-              : null;
-      Write result = committed && !write.isDelta() ? write : null;
-      Bytes value = row == null ? null : row.value();
-      if (write.isDelta() && value != null) {
-        // The value may include deltas with higher timestamps.
-        timestamp =
-            Math.max(
-                timestamp,
-                Math.max(highestVisibleTimestamp, group.getLimits().lastCommitTimestamp()));
-        result =
-            new Write(
-                write.key(),
-                committed ? group.transformer().applyDelta(value, write.getDelta()) : value);
-      }
-      if (result != null) {
-        Write evaluated =
-            mayEvaluate && row != null && LatestRow.mayEvaluate(result)
-                ? row.tryEvaluate(
-                    requireNonNull(result.value()),
-                    resolve.timestamp(),
-                    group.getLimits().collectionThreshold())
-                : null;
-        results.add(result);
-        logged.add(evaluated == null ? write : evaluated);
-      }
-    }
-    return append(resolve, timestamp, new PendingEntry.Writes(results, writes, logged), call);
+    OutcomeWrites outcome =
+        OutcomeWrites.evaluateWrites(
+            group,
+            writes,
+            resolve.timestamp(),
+            mayEvaluate,
+            key -> readLatestRow(key, resolve.id()));
+    return appendOutcome(resolve, resolve.timestamp(), outcome, call);
+  }
+
+  /** The same for the application of a staged chunk, which has {@code deltas}. */
+  public boolean appendChunkOutcome(Command.ApplyStaged command, List<Write> deltas) {
+    OutcomeWrites outcome =
+        OutcomeWrites.evaluateWrites(
+            group, deltas, command.timestamp(), false, this::readLatestRow);
+    return appendOutcome(command, command.timestamp(), outcome, null);
+  }
+
+  private boolean appendOutcome(
+      Command command, long timestamp, OutcomeWrites outcome, @Nullable Call call) {
+    long newestTimestamp =
+        Math.max(highestVisibleTimestamp, group.getLimits().lastCommitTimestamp());
+    return append(
+        command,
+        outcome.hasDeltaResults() ? Math.max(timestamp, newestTimestamp) : timestamp,
+        outcome.writes(),
+        call);
   }
 
   /** Returns the value of {@code key} after every commit whose outcome is in the log. */
@@ -313,7 +303,7 @@ public final class LeaderLog {
     unappliedBytes += encoded.length();
     PendingEntry entry =
         new PendingEntry(
-            pendingWrites.describeCommand(command),
+            pendingWrites.describeCommand(command, writes),
             command,
             index,
             timestamp,

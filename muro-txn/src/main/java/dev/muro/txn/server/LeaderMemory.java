@@ -73,6 +73,15 @@ final class LeaderMemory {
               reply);
       case Request.Commit commit -> reserveWrites(commit.part().writes(), reply);
       case Request.Stage stage -> reserveWrites(stage.writes(), reply);
+      case Request.StagePart stage -> {
+        // Plain writes are locked without an object per key, and reads mostly are locked already.
+        int count =
+            SortedWrites.listDeltaCandidates(stage.part().writes()).size()
+                + stage.part().conditions().size();
+        yield reserveLocks(stage.contender().id(), count, reply) == null
+            ? null
+            : reserveWrites(stage.part().writes(), reply);
+      }
       default -> reply;
     };
   }

@@ -12,7 +12,9 @@ import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,18 +49,40 @@ public final class DeltaQueues {
 
   static final Codec<QueuedDelta> CODEC = Codec.ofStored(QueuedDelta.class);
 
-  /** Exists while the key has an unresolved prepare with a delta. */
+  /** A transaction with staged deltas. They block nothing until it has {@code prepare}. */
+  private static final class StagedTransaction {
+    Command.@Nullable Prepare prepare;
+  }
+
+  /** Exists while the key has a staged delta, or an unresolved prepare with one. */
   private static final class KeyQueue {
     final NavigableSet<Long> prepareTimestamps = new TreeSet<>();
 
     /** By serial position. */
     final NavigableMap<Bytes, QueuedDelta> deltas = new TreeMap<>();
+
+    final List<StagedTransaction> stagedTransactions = new ArrayList<>(0);
+
+    /** Returns the lowest timestamp at which a pending delta can commit, or Long.MAX_VALUE. */
+    long findBlockedTimestamp() {
+      long timestamp = prepareTimestamps.isEmpty() ? Long.MAX_VALUE : prepareTimestamps.first();
+      for (StagedTransaction staged : stagedTransactions) {
+        timestamp =
+            staged.prepare == null ? timestamp : Math.min(timestamp, staged.prepare.timestamp());
+      }
+      return timestamp;
+    }
+
+    boolean isUnused() {
+      return prepareTimestamps.isEmpty() && stagedTransactions.isEmpty();
+    }
   }
 
   private final ValueTransformer transformer;
   private final LongFunction<Bytes> recordKeyEncoder;
   private final LongSupplier collectionThreshold;
   private final Map<Bytes, KeyQueue> queues = new HashMap<>();
+  private final Map<TransactionId, StagedTransaction> stagedTransactions = new HashMap<>();
   private long lastSequence;
 
   DeltaQueues(
@@ -103,11 +127,16 @@ public final class DeltaQueues {
     return value;
   }
 
-  /** Returns whether a key that {@code prepare} writes has a queued delta. */
+  /** Returns false only if no key that {@code prepare} writes has a queued delta. */
   public boolean hasQueuedBehind(Command.Prepare prepare) {
     return !queues.isEmpty()
-        && prepare.writes().stream()
-            .anyMatch(write -> write.isDelta() && countQueued(write.key()) > 0);
+        && (hasStagedDeltas(prepare)
+            || prepare.writes().stream()
+                .anyMatch(write -> write.isDelta() && countQueued(write.key()) > 0));
+  }
+
+  public boolean hasStagedDeltas(Command.Prepare prepare) {
+    return prepare.hasStagedWrites() && stagedTransactions.containsKey(prepare.id().transaction());
   }
 
   void addPrepare(Command.Prepare prepare) {
@@ -117,6 +146,50 @@ public final class DeltaQueues {
             .computeIfAbsent(write.key(), _ -> new KeyQueue())
             .prepareTimestamps
             .add(prepare.timestamp());
+      }
+    }
+    if (hasStagedDeltas(prepare)) {
+      requireNonNull(stagedTransactions.get(prepare.id().transaction())).prepare = prepare;
+    }
+  }
+
+  /** Adds the deltas among the {@code writes} of a chunk, before its prepare. Idempotent. */
+  void addChunk(TransactionId transaction, List<Write> writes) {
+    for (Write write : SortedWrites.listDeltaCandidates(writes)) {
+      if (write.isDelta()) {
+        StagedTransaction staged =
+            stagedTransactions.computeIfAbsent(transaction, _ -> new StagedTransaction());
+        KeyQueue queue = queues.computeIfAbsent(write.key(), _ -> new KeyQueue());
+        if (!queue.stagedTransactions.contains(staged)) {
+          queue.stagedTransactions.add(staged);
+        }
+      }
+    }
+  }
+
+  /** Commits the deltas among the {@code writes} of a chunk at {@code timestamp}. */
+  void commitChunk(
+      TransactionId transaction, List<Write> writes, long timestamp, WriteBatch batch) {
+    for (Write write : SortedWrites.listDeltaCandidates(writes)) {
+      if (write.isDelta()) {
+        StagedTransaction staged = requireNonNull(stagedTransactions.get(transaction));
+        KeyQueue queue = requireNonNull(queues.get(write.key()));
+        queue.stagedTransactions.remove(staged);
+        commitDelta(queue, write, requireNonNull(staged.prepare).id(), timestamp, batch);
+        releaseDeltas(write.key(), queue, batch);
+      }
+    }
+  }
+
+  /** Ends the staged deltas of {@code transaction} that were not committed. */
+  void discardChunks(TransactionId transaction, WriteBatch batch) {
+    StagedTransaction staged = stagedTransactions.remove(transaction);
+    if (staged != null) {
+      for (Bytes key : List.copyOf(queues.keySet())) {
+        KeyQueue queue = requireNonNull(queues.get(key));
+        if (queue.stagedTransactions.remove(staged)) {
+          releaseDeltas(key, queue, batch);
+        }
       }
     }
   }
@@ -135,6 +208,15 @@ public final class DeltaQueues {
     if (queue == null) {
       writeVersion(write.key(), timestamp, write.getDelta(), batch);
     } else {
+      commitDelta(queue, write, id, timestamp, batch);
+    }
+  }
+
+  private void commitDelta(
+      KeyQueue queue, Write write, CommitId id, long timestamp, WriteBatch batch) {
+    if (queue.deltas.isEmpty() && timestamp < queue.findBlockedTimestamp()) {
+      writeVersion(write.key(), timestamp, write.getDelta(), batch);
+    } else {
       enqueueDelta(queue, write, id, timestamp, batch);
     }
   }
@@ -151,28 +233,29 @@ public final class DeltaQueues {
       }
       KeyQueue queue = requireNonNull(queues.get(write.key()));
       queue.prepareTimestamps.remove(prepare.timestamp());
-      long blockedFrom =
-          queue.prepareTimestamps.isEmpty() ? Long.MAX_VALUE : queue.prepareTimestamps.first();
-      boolean committed = timestamp != Request.Resolve.ABORTED;
       if (SortedWrites.findIndex(evaluated, write.key()) >= 0) {
         Invariants.check(
-            queue.deltas.isEmpty() && queue.prepareTimestamps.isEmpty(),
+            queue.deltas.isEmpty() && queue.findBlockedTimestamp() == Long.MAX_VALUE,
             "the evaluated key %s has another pending delta",
             write.key());
-      } else if (committed && queue.deltas.isEmpty() && timestamp < blockedFrom) {
-        writeVersion(write.key(), timestamp, write.getDelta(), batch);
-      } else if (committed) {
-        enqueueDelta(queue, write, prepare.id(), timestamp, batch);
+      } else if (timestamp != Request.Resolve.ABORTED) {
+        commitDelta(queue, write, prepare.id(), timestamp, batch);
       }
-      while (!queue.deltas.isEmpty()
-          && queue.deltas.firstEntry().getValue().timestamp() < blockedFrom) {
-        QueuedDelta queued = queue.deltas.pollFirstEntry().getValue();
-        batch.delete(recordKeyEncoder.apply(queued.sequence()));
-        writeVersion(queued.key(), queued.timestamp(), queued.delta(), batch);
-      }
-      if (queue.prepareTimestamps.isEmpty()) {
-        queues.remove(write.key());
-      }
+      releaseDeltas(write.key(), queue, batch);
+    }
+  }
+
+  /** Writes the deltas of {@code queue} that are no longer blocked. */
+  private void releaseDeltas(Bytes key, KeyQueue queue, WriteBatch batch) {
+    long blockedTimestamp = queue.findBlockedTimestamp();
+    while (!queue.deltas.isEmpty()
+        && queue.deltas.firstEntry().getValue().timestamp() < blockedTimestamp) {
+      QueuedDelta queued = queue.deltas.pollFirstEntry().getValue();
+      batch.delete(recordKeyEncoder.apply(queued.sequence()));
+      writeVersion(key, queued.timestamp(), queued.delta(), batch);
+    }
+    if (queue.isUnused()) {
+      queues.remove(key);
     }
   }
 

@@ -50,7 +50,8 @@ import org.jspecify.annotations.Nullable;
  * 11 group id        one of the {@link CommitPartners}
  * 12 commit id       the raised vote of an unresolved prepare
  * 13 transaction, sequence one record of the {@link StoredLocks}
- * 126 transaction, key that chunk; after the others, so that it lies outside their table file
+ * 14 transaction, key the bounds of a staged chunk that has deltas
+ * 126 transaction, key a staged chunk; after the others, so that it lies outside their table file
  * 127                the replica layer's voter records
  * </pre>
  */
@@ -77,6 +78,7 @@ public final class GroupState {
   private static final byte PARTNER = 11;
   private static final byte RAISED_VOTE = 12;
   private static final byte EXPLICIT_LOCKS = 13;
+  private static final byte STAGED_DELTA_BOUNDS = 14;
   private static final byte STAGED_CHUNK = 126;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
@@ -122,6 +124,21 @@ public final class GroupState {
     limits = storedLimits == null ? GroupLimits.INITIAL : LIMITS_CODEC.decode(storedLimits);
     Bytes storedFences = store.get(encodeSectionKey(groupId, FENCES));
     fences = storedFences == null ? SchemaFences.NONE : SchemaFences.CODEC.decode(storedFences);
+    stagedWrites =
+        new StagedWrites(
+            store,
+            encodeSectionKey(groupId, STAGED_BOUNDS),
+            encodeSectionKey(groupId, STAGED_CHUNK),
+            encodeSectionKey(groupId, FORMAT_3_STAGED_CHUNK),
+            encodeSectionKey(groupId, STAGED_DELTA_BOUNDS));
+    scanSection(
+        STAGED_BOUNDS, value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
+    scanSection(
+        STAGED_DELTA_BOUNDS,
+        value -> stagedWrites.addDeltaBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
+    stagedWrites
+        .getTransactions()
+        .forEach(id -> deltaQueues.addChunk(id, stagedWrites.listDeltas(id)));
     scanSection(
         PREPARE,
         value ->
@@ -134,14 +151,6 @@ public final class GroupState {
     readSection(MERGED_GROUP).forEach(value -> mergedGroups.add(MERGED_CODEC.decode(value)));
     readSection(QUEUED_DELTA)
         .forEach(value -> deltaQueues.loadDelta(DeltaQueues.CODEC.decode(value)));
-    stagedWrites =
-        new StagedWrites(
-            store,
-            encodeSectionKey(groupId, STAGED_BOUNDS),
-            encodeSectionKey(groupId, STAGED_CHUNK),
-            encodeSectionKey(groupId, FORMAT_3_STAGED_CHUNK));
-    scanSection(
-        STAGED_BOUNDS, value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
     partners =
         new CommitPartners(
             number -> encodeNumberedKey(groupId, PARTNER, number), readSection(PARTNER));
@@ -291,11 +300,16 @@ public final class GroupState {
         limits = limits.raiseTimestamps(fence.snapshotBound(), fence.snapshotBound());
       }
       case Command.Clear clear -> clear.spans().forEach(span -> Mvcc.clearSpan(batch, span));
-      case Command.Stage stage -> stagedWrites.addChunk(stage, batch);
-      case Command.ApplyStaged(TransactionId transaction, long timestamp) ->
-          writeVersions(timestamp, stagedWrites.removeFirstChunk(transaction, batch), batch);
-      case Command.DiscardStaged discard ->
-          stagedWrites.discardChunks(discard.transaction(), batch);
+      case Command.Stage stage -> {
+        stagedWrites.addChunk(stage, batch);
+        deltaQueues.addChunk(stage.transaction(), stage.writes());
+      }
+      case Command.ApplyStaged(TransactionId transaction, long timestamp) -> {
+        List<Write> writes = stagedWrites.removeFirstChunk(transaction, batch);
+        writeVersions(timestamp, writes, batch);
+        deltaQueues.commitChunk(transaction, writes, timestamp, batch);
+      }
+      case Command.DiscardStaged discard -> discardChunks(discard.transaction(), batch);
       case Command.HoldLocks held -> locks.addLocks(held, batch);
       case Command.ReleaseLocks release -> locks.removeLocks(release, batch);
     }
@@ -445,6 +459,11 @@ public final class GroupState {
     }
   }
 
+  private void discardChunks(TransactionId transaction, WriteBatch batch) {
+    stagedWrites.discardChunks(transaction, batch);
+    deltaQueues.discardChunks(transaction, batch);
+  }
+
   private void applyResolve(Command.Resolve resolve, List<Write> evaluated, WriteBatch batch) {
     CommitId id = resolve.id();
     UnresolvedPrepare prepare = prepares.remove(id);
@@ -452,10 +471,11 @@ public final class GroupState {
       return;
     }
     if (resolve.timestamp() == Request.Resolve.ABORTED) {
-      stagedWrites.discardChunks(id.transaction(), batch);
+      discardChunks(id.transaction(), batch);
     } else if (prepare.getCommand().hasStagedWrites()) {
       Invariants.check(
           stagedWrites.countChunks(id.transaction()) == 0, "a resolved commit has a staged chunk");
+      discardChunks(id.transaction(), batch);
     }
     prepare.completeOutcome(resolve.timestamp());
     if (prepare.getVoteTimestamp() > prepare.getCommand().timestamp()) {

@@ -63,17 +63,28 @@ public final class KeyStateTable {
     }
 
     private boolean overlapsRange(KeyRange range) {
-      for (Bytes key : write.keys()) {
-        if (range.containsKey(key)) {
-          return true;
-        }
-      }
       for (KeyRange span : write.spans()) {
         if (range.overlaps(span)) {
-          return true;
+          return mayWriteIn(range);
+        }
+      }
+      if (write.spans().isEmpty()) {
+        for (Bytes key : write.keys()) {
+          if (range.containsKey(key)) {
+            return true;
+          }
         }
       }
       return false;
+    }
+
+    /** Returns false only if it has no key in {@code range}, which overlaps a span. Thread-safe. */
+    protected boolean mayWriteIn(KeyRange range) {
+      List<Bytes> keys = write.keys();
+      int position = Collections.binarySearch(keys, range.start());
+      return keys.isEmpty()
+          || position >= 0
+          || (-position - 1 < keys.size() && range.containsKey(keys.get(-position - 1)));
     }
   }
 

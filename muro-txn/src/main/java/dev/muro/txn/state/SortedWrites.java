@@ -10,6 +10,7 @@ import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -45,6 +46,17 @@ public final class SortedWrites {
       replaced.set(findIndex(writes, replacement.key()), replacement);
     }
     return replaced;
+  }
+
+  /** Returns the writes of two lists that have no key in common. */
+  public static List<Write> mergeWrites(List<Write> first, List<Write> second) {
+    if (second.isEmpty()) {
+      return first;
+    }
+    List<Write> merged = new ArrayList<>(first);
+    merged.addAll(second);
+    merged.sort(Comparator.comparing(Write::key));
+    return merged;
   }
 
   /** Returns whether any of {@code ranges} contains a written key. */
@@ -112,7 +124,8 @@ public final class SortedWrites {
     return sizeBytes;
   }
 
-  private static Bytes getKey(List<Write> writes, int index) {
+  /** Returns the key at {@code index}, without copying a packed value. */
+  public static Bytes getKey(List<Write> writes, int index) {
     return writes instanceof PackedWrites packed ? packed.getKey(index) : writes.get(index).key();
   }
 

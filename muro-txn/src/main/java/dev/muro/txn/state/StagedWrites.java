@@ -18,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ public final class StagedWrites {
 
     /** No chunk starts below it. It spares a scan of the store the records of removed chunks. */
     Bytes lowestKey = Bytes.EMPTY;
+
+    /** The first keys of the chunks that have deltas. */
+    final NavigableSet<Bytes> deltaChunkKeys = new TreeSet<>();
   }
 
   /** The largest transaction then caches at most 16 MiB of keys. */
@@ -57,11 +62,19 @@ public final class StagedWrites {
   private final Bytes chunkSection;
   private final Bytes format3ChunkSection;
 
+  /** Has a second record of the bounds of each chunk with deltas. */
+  private final Bytes deltaSection;
+
   /** No index is empty. */
   private final Map<TransactionId, ChunkIndex> chunks = new LinkedHashMap<>();
 
   StagedWrites(
-      StoreReader store, Bytes boundsSection, Bytes chunkSection, Bytes format3ChunkSection) {
+      StoreReader store,
+      Bytes boundsSection,
+      Bytes chunkSection,
+      Bytes format3ChunkSection,
+      Bytes deltaSection) {
+    this.deltaSection = deltaSection;
     this.format3ChunkSection = format3ChunkSection;
     this.store = store;
     this.boundsSection = boundsSection;
@@ -109,6 +122,35 @@ public final class StagedWrites {
     return writes;
   }
 
+  /** Reads the deltas of all remaining chunks of {@code transaction}. */
+  public List<Write> listDeltas(TransactionId transaction) {
+    ChunkIndex index = chunks.get(transaction);
+    return index == null
+        ? List.of()
+        : index.deltaChunkKeys.stream()
+            .flatMap(firstKey -> readDeltas(transaction, firstKey).stream())
+            .toList();
+  }
+
+  /** Reads the deltas of the one at {@code position} among the remaining chunks. */
+  public List<Write> listDeltas(TransactionId transaction, int position) {
+    ChunkIndex index = requireNonNull(chunks.get(transaction), "no chunk is staged");
+    if (index.deltaChunkKeys.isEmpty()) {
+      return List.of();
+    }
+    Bytes firstKey = findChunks(transaction, KeyRange.ofSpan(Span.ALL), position + 1).get(position);
+    return index.deltaChunkKeys.contains(firstKey) ? readDeltas(transaction, firstKey) : List.of();
+  }
+
+  private List<Write> readDeltas(TransactionId transaction, Bytes firstKey) {
+    return readChunk(transaction, firstKey).stream().filter(Write::isDelta).toList();
+  }
+
+  /** Records that the chunk with {@code bounds}, which were added, has deltas. */
+  void addDeltaBounds(ChunkBounds bounds) {
+    requireNonNull(chunks.get(bounds.transaction())).deltaChunkKeys.add(bounds.span().start());
+  }
+
   void addBounds(ChunkBounds bounds) {
     ChunkIndex index = chunks.computeIfAbsent(bounds.transaction(), _ -> new ChunkIndex());
     index.count++;
@@ -122,9 +164,10 @@ public final class StagedWrites {
   }
 
   void addChunk(Command.Stage stage, WriteBatch batch) {
+    Bytes firstKey = SortedWrites.getKey(stage.writes(), 0);
+    Bytes lastKey = SortedWrites.getKey(stage.writes(), stage.writes().size() - 1);
     ChunkBounds bounds =
-        new ChunkBounds(stage.transaction(), ((PackedWrites) stage.writes()).getCoveringSpan());
-    Bytes firstKey = bounds.span().start();
+        new ChunkBounds(stage.transaction(), new Span(firstKey, lastKey.successor()));
     boolean repeated =
         findChunks(stage.transaction(), KeyRange.ofKey(firstKey), 1).contains(firstKey);
     addBounds(bounds);
@@ -135,6 +178,11 @@ public final class StagedWrites {
       index.sizeBytes += SortedWrites.computeSizeBytes(stage.writes());
     }
     batch.put(encodeKey(boundsSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
+    if (SortedWrites.listDeltaCandidates(stage.writes()).stream().anyMatch(Write::isDelta)) {
+      addDeltaBounds(bounds);
+      batch.put(
+          encodeKey(deltaSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
+    }
     batch.put(
         encodeKey(chunkSection, stage.transaction(), firstKey),
         WRITES_CODEC.encode(stage.writes()));
@@ -157,6 +205,9 @@ public final class StagedWrites {
                 .getFirst()
                 .start();
     index.lowestKey = firstKey;
+    if (index.deltaChunkKeys.remove(firstKey)) {
+      batch.delete(encodeKey(deltaSection, transaction, firstKey));
+    }
     if (--index.count == 0) {
       // One range deletion lets a compaction drop the chunks' files without reading them.
       discardChunks(transaction, batch);
@@ -169,7 +220,9 @@ public final class StagedWrites {
   }
 
   void discardChunks(TransactionId transaction, WriteBatch batch) {
-    if (chunks.remove(transaction) != null) {
+    ChunkIndex index = chunks.remove(transaction);
+    if (index != null) {
+      index.deltaChunkKeys.forEach(key -> batch.delete(encodeKey(deltaSection, transaction, key)));
       for (Bytes section : List.of(boundsSection, chunkSection, format3ChunkSection)) {
         batch.deleteRange(Span.ofPrefix(encodeKey(section, transaction, Bytes.EMPTY)));
       }

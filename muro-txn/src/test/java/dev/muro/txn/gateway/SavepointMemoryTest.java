@@ -27,7 +27,7 @@ final class SavepointMemoryTest {
     SpillArea spillArea = new SpillArea(new MemoryStore(node.disk()), node, StagingLimits.DEFAULT);
     // A buffer that is created on the node loop is exempt from the ledger.
     CompletableFuture<WriteBuffer> creation =
-        node.loop().offload(WorkClass.LOG, () -> new WriteBuffer(spillArea));
+        node.loop().offload(WorkClass.LOG, () -> new WriteBuffer(spillArea, true));
     WriteBuffer buffer = simulation.await(creation, Duration.ofSeconds(10));
 
     for (int index = 0; index < SAVEPOINT_COUNT; index++) {

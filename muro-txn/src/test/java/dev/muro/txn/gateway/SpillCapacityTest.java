@@ -34,7 +34,7 @@ class SpillCapacityTest {
                     method.getName().equals("hasCapacity")
                         ? false
                         : method.invoke(base, arguments));
-    WriteBuffer buffer = new WriteBuffer(new SpillArea(stalled, node, StagingLimits.DEFAULT));
+    WriteBuffer buffer = new WriteBuffer(new SpillArea(stalled, node, StagingLimits.DEFAULT), true);
     for (int key = 0; key < 20; key++) {
       buffer.addWrite(
           Bytes.of(0, 0, 1, 0, key),

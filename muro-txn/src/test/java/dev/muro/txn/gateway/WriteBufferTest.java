@@ -112,6 +112,7 @@ final class WriteBufferTest {
             .getNodes()
             .getFirst()
             .start((started, _) -> started);
-    return new WriteBuffer(new SpillArea(new MemoryStore(environment.disk()), environment, limits));
+    return new WriteBuffer(
+        new SpillArea(new MemoryStore(environment.disk()), environment, limits), false);
   }
 }

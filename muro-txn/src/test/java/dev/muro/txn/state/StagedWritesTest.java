@@ -33,7 +33,7 @@ final class StagedWritesTest {
       new MemoryStore(
           new Simulation(1, ClusterTopology.createUniform(1, 1)).getNode(NODE).getDisk());
   private final StagedWrites staged =
-      new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 2), Bytes.of(3, 3));
+      new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 2), Bytes.of(3, 3), Bytes.of(3, 4));
 
   @Test
   void longBoundsStayOffTheHeap() throws InterruptedException {
@@ -50,7 +50,7 @@ final class StagedWritesTest {
   void chunkOfFormat3IsAppliedAndDeleted() {
     List<Write> writes = PackedWrites.pack(List.of(new Write(createKey(1, 4), Bytes.of(1))));
     WriteBatch staging = store.createBatch();
-    new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 3), Bytes.of(3, 3))
+    new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 3), Bytes.of(3, 3), Bytes.of(3, 4))
         .addChunk(new Command.Stage(TRANSACTION, writes), staging);
     store.write(staging);
     staged.addBounds(new StagedWrites.ChunkBounds(TRANSACTION, Span.ofKey(createKey(1, 4))));

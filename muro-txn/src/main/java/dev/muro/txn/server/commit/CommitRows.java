@@ -1,10 +1,12 @@
 package dev.muro.txn.server.commit;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.LeaderLog;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that one evaluation of a commit reads, each once. Valid until the leader's next append.
@@ -49,6 +51,16 @@ public final class CommitRows {
         writes.set(index, new Write(write.key(), write.value(), Write.Kind.INSERT));
       }
     }
+  }
+
+  /** Returns the key of the first of {@code conditions} whose presence differs, or null. */
+  @Nullable Bytes findFailedKey(List<Condition> conditions) {
+    for (Condition condition : conditions) {
+      if (condition.present() == (readRow(condition.key()).value() == null)) {
+        return condition.key();
+      }
+    }
+    return null;
   }
 
   public LatestRow readRow(Bytes key) {

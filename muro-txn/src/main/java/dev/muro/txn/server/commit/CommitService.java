@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -333,7 +334,7 @@ public final class CommitService {
       waiter.replyToValidation(rejection, holder, !request.participants().isEmpty(), call);
       return;
     }
-    Bytes excessKey = admission.findExcessDelta(part);
+    Bytes excessKey = admission.findExcessDelta(part, Set.of());
     if (excessKey != null) {
       waiter.replyWithoutEntry(new Response.ConditionFailed(excessKey), 0, 0, holder, call);
       return;
@@ -492,7 +493,7 @@ public final class CommitService {
 
     Call voteCall =
         chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
-    if (log.appendPrepare(prepare, voteCall)) {
+    if (log.appendPrepare(prepare, holder.findStagedKeys(), voteCall)) {
       gate.getGuards().endAdmission();
       prepares.openPrepare(prepare);
       if (!chainedKeys.isEmpty()) {

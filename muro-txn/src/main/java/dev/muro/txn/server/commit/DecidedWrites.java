@@ -39,12 +39,20 @@ public final class DecidedWrites {
   public static boolean hasFewOverrides(
       GroupContext group, List<UnresolvedPrepare> prepares, List<KeyRange> ranges, long timestamp) {
     for (UnresolvedPrepare prepare : prepares) {
-      if (isVisible(prepare, timestamp)
+      if (needsChunks(group, prepare, timestamp)
           && group.countChunkReads(prepare, ranges, MAX_CHUNK_READS + 1) > MAX_CHUNK_READS) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Committed deltas can be queued behind the staged ones of a prepare that is not visible. */
+  private static boolean needsChunks(
+      GroupContext group, UnresolvedPrepare prepare, long timestamp) {
+    return prepare.getCommand().hasStagedWrites()
+        && (isVisible(prepare, timestamp)
+            || group.state().getDeltaQueues().hasStagedDeltas(prepare.getCommand()));
   }
 
   private static boolean isVisible(UnresolvedPrepare prepare, long timestamp) {
@@ -70,7 +78,7 @@ public final class DecidedWrites {
       Set<Write> writes = new LinkedHashSet<>();
       ranges.forEach(
           range -> writes.addAll(SortedWrites.selectRange(prepare.getCommand().writes(), range)));
-      if (visible && prepare.getCommand().hasStagedWrites()) {
+      if (needsChunks(group, prepare, timestamp)) {
         TransactionId transaction = prepare.getCommand().id().transaction();
         ranges.forEach(
             range -> writes.addAll(group.state().getStagedWrites().listWrites(transaction, range)));

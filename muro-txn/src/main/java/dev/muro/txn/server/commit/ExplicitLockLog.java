@@ -17,7 +17,6 @@ import dev.muro.txn.server.Call;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderGate;
 import dev.muro.txn.server.LeaderLog;
-import dev.muro.txn.server.read.LatestReader;
 import dev.muro.txn.state.Command;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -153,7 +152,7 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
   void promiseLocks(LockHolder holder, Response reply, Call call) {
     LoggedHolder logged = loggedHolders.get(holder);
     if (logged == null || logged.isExpiring) {
-      call.sendReply(LatestReader.LOCK_LOST);
+      call.sendReply(Response.Conflict.LOCK_LOST);
       return;
     }
     recordContact(holder);

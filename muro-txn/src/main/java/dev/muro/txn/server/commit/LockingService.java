@@ -9,7 +9,6 @@ import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
 import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.CommitPart;
-import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -23,8 +22,9 @@ import dev.muro.txn.server.delta.DeltaAdmission;
 import dev.muro.txn.server.delta.DeltaReservations;
 import dev.muro.txn.server.read.LatestReader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Serves the locked reads, validations and reservations of transactions at a leader. */
 public final class LockingService {
@@ -135,7 +135,7 @@ public final class LockingService {
     LockHolder holder = locks.findHolder(request.transaction());
     if (holder == null
         || !request.reads().stream().allMatch(read -> reader.hasKeptLock(read, holder))) {
-      call.sendReply(LatestReader.LOCK_LOST);
+      call.sendReply(Response.Conflict.LOCK_LOST);
       return;
     }
     explicitLocks.promiseLocks(
@@ -147,11 +147,20 @@ public final class LockingService {
 
   /** The gateway replaces a delta with an ordinary write when its transaction reads the key. */
   private void dropDeltas(LockHolder holder, List<KeyRange> ranges) {
+    // A request that arrives after the staging has begun is a late duplicate.
+    if (reservations.listReserved(holder).isEmpty() || !holder.getStagedSpans().isEmpty()) {
+      return;
+    }
+    Set<KeyRange> readRanges = new HashSet<>(ranges);
+    Set<Bytes> droppedKeys = new HashSet<>();
     for (Write delta : List.copyOf(reservations.listReserved(holder))) {
-      if (ranges.contains(KeyRange.ofKey(delta.key()))) {
+      if (readRanges.contains(KeyRange.ofKey(delta.key()))) {
         reservations.releaseDelta(holder, delta);
-        locks.dropDeltaLock(holder, delta.key());
+        droppedKeys.add(delta.key());
       }
+    }
+    if (!droppedKeys.isEmpty()) {
+      locks.dropDeltaLocks(holder, droppedKeys);
     }
   }
 
@@ -191,13 +200,13 @@ public final class LockingService {
             waiter.replyToValidation(rejection, holder, /* multiGroupCommit= */ false, call);
             return;
           }
-          Bytes excessKey = admission.findExcessDelta(part);
+          Bytes excessKey = admission.findExcessDelta(part, Set.of());
           if (excessKey != null) {
             call.sendReply(new Response.ConditionFailed(excessKey));
             return;
           }
           CommitRows rows = new CommitRows(log);
-          Bytes failedKey = findFailedKey(part, rows);
+          Bytes failedKey = rows.findFailedKey(part.conditions());
           failedKey =
               failedKey == null ? admission.admitDeltas(part, holder, rows, null) : failedKey;
           if (failedKey != null) {
@@ -272,14 +281,5 @@ public final class LockingService {
             call,
             () -> log.isApplied(index),
             () -> call.sendReply(new Response.Declined(key, value)));
-  }
-
-  private static @Nullable Bytes findFailedKey(CommitPart part, CommitRows rows) {
-    for (Condition condition : part.conditions()) {
-      if (condition.present() == (rows.readRow(condition.key()).value() == null)) {
-        return condition.key();
-      }
-    }
-    return null;
   }
 }

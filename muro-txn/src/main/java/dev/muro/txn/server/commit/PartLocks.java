@@ -89,11 +89,19 @@ public record PartLocks(
         .listLocks();
   }
 
+  static Lock toLock(Write write) {
+    LockMode mode = write.value() == null ? LockMode.DELETE : LockMode.WRITE;
+    return Lock.ofKey(write.key(), write.isDelta() ? LockMode.DELTA : mode);
+  }
+
+  PartLocks withoutStagedSpans() {
+    return new PartLocks(writes, readRanges, filteredRanges, presentKeys, List.of());
+  }
+
   public List<Lock> listLocks() {
     List<Lock> locks = new ArrayList<>(writes.size() + readRanges.size() + presentKeys.size());
     for (Write write : writes) {
-      LockMode mode = write.value() == null ? LockMode.DELETE : LockMode.WRITE;
-      locks.add(Lock.ofKey(write.key(), write.isDelta() ? LockMode.DELTA : mode));
+      locks.add(toLock(write));
     }
     readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
     filteredRanges.forEach(range -> locks.add(new Lock(range, LockMode.FILTERED)));

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.EvaluatedPuts;
+import dev.muro.txn.lock.StagedKeys;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.Call;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.KeyStateTable;
+import dev.muro.txn.state.SortedWrites;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +27,18 @@ public final class PendingEntry extends KeyStateTable.Writer {
    * @param results the new values, or the writes of a prepare
    * @param operands has the deltas whose new values are in {@code results}
    * @param logged what the replicas apply; it has the keys of {@code results}, or is empty
+   * @param stagedKeys those of a prepare's chunks, unless an earlier leader has staged them
    */
-  public record Writes(List<Write> results, List<Write> operands, List<Write> logged) {
+  public record Writes(
+      List<Write> results,
+      List<Write> operands,
+      List<Write> logged,
+      @Nullable StagedKeys stagedKeys) {
     public static final Writes NONE = of(List.of());
+
+    public Writes(List<Write> results, List<Write> operands, List<Write> logged) {
+      this(results, operands, logged, null);
+    }
 
     /** Describes {@code writes} that the leader has not evaluated. */
     public static Writes of(List<Write> writes) {
@@ -57,6 +69,19 @@ public final class PendingEntry extends KeyStateTable.Writer {
     this.writes = writes;
     this.sizeBytes = sizeBytes;
     this.call = call;
+  }
+
+  @Override
+  protected boolean mayWriteIn(KeyRange range) {
+    StagedKeys stagedKeys = writes.stagedKeys();
+    return command instanceof Command.Clear
+        || !SortedWrites.selectRange(writes.operands(), range).isEmpty()
+        || (stagedKeys == null ? !getStagedSpans().isEmpty() : stagedKeys.mayWriteIn(range));
+  }
+
+  /** Returns whether the keys of an earlier prepare, of which the mirrors know, include its own. */
+  boolean isOutcome() {
+    return command instanceof Command.Resolve || command instanceof Command.ApplyStaged;
   }
 
   public Command getCommand() {

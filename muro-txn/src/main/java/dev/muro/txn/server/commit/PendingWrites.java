@@ -10,6 +10,7 @@ import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.KeyStateTable;
+import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps a leader's {@link PendingEntry}s in its {@link KeyStateTable}, and tells its mirrors. */
 public final class PendingWrites {
-  /** More writes than this are tracked as one span. */
+  /** More writes than this are not hashed, but searched within their covering span. */
   private static final int MAX_TRACKED_KEY_COUNT = 64;
+
+  /** Mirrors learn only the covering span of more writes than this. */
+  private static final int MAX_LISTED_KEY_COUNT = 4096;
 
   private static final PendingWrite NO_KEYS = new PendingWrite(0, 0, List.of(), List.of());
 
@@ -78,18 +82,20 @@ public final class PendingWrites {
   /** Returns the writes that the listener has been told of, and whose removal it will be. */
   public List<PendingWrite> listWrites() {
     return table.listWriters().stream()
-        .filter(writer -> !(((PendingEntry) writer).getCommand() instanceof Command.Resolve))
+        .filter(writer -> !((PendingEntry) writer).isOutcome())
         .map(KeyStateTable.Writer::getPendingWrite)
         .toList();
   }
 
   /** Returns the keys of the entry for {@code command}. An outcome has those of its prepare. */
-  public PendingWrite describeCommand(Command command) {
+  public PendingWrite describeCommand(Command command, PendingEntry.Writes writes) {
     return switch (command) {
       case Command.Commit commit -> describeWrites(commit.timestamp(), commit.writes(), List.of());
       case Command.Prepare prepare ->
           describeWrites(prepare.timestamp(), prepare.writes(), prepare.stagedSpans());
       case Command.Resolve resolve -> requireNonNull(prepares.get(resolve.id())).getPendingWrite();
+      case Command.ApplyStaged apply ->
+          describeWrites(apply.timestamp(), writes.operands(), List.of());
       case Command.Clear clear ->
           new PendingWrite(++lastId, 0, List.of(), KeyRange.ofSpans(clear.spans()));
       case Command.Batch _, Command.EvaluatedResolve _ ->
@@ -102,7 +108,6 @@ public final class PendingWrites {
           Command.DeleteOutcomes _,
           Command.Fence _,
           Command.Stage _,
-          Command.ApplyStaged _,
           Command.DiscardStaged _,
           Command.HoldLocks _,
           Command.ReleaseLocks _ ->
@@ -117,7 +122,7 @@ public final class PendingWrites {
       prepares.put(prepare.id(), entry);
       unappliedPrepares.add(entry);
     }
-    if (listener != null && hasKeys(entry) && !(entry.getCommand() instanceof Command.Resolve)) {
+    if (listener != null && hasKeys(entry) && !entry.isOutcome()) {
       listener.onWriteAdded(entry.getIndex(), entry.getPendingWrite());
     }
   }
@@ -136,7 +141,7 @@ public final class PendingWrites {
     }
     if (entry.isVisible() && hasKeys(entry)) {
       table.removeWriter(entry);
-      if (listener != null) {
+      if (listener != null && !(entry.getCommand() instanceof Command.ApplyStaged)) {
         listener.onWriteRemoved(entry.getPendingWrite().id());
       }
     }
@@ -148,11 +153,12 @@ public final class PendingWrites {
 
   private PendingWrite describeWrites(
       long timestamp, List<Write> writes, List<StagedSpan> stagedSpans) {
-    if (writes.size() <= MAX_TRACKED_KEY_COUNT && stagedSpans.isEmpty()) {
-      List<Bytes> writtenKeys = new ArrayList<>(writes.size());
-      for (Write write : writes) {
-        writtenKeys.add(write.key());
-      }
+    boolean isListed = writes.size() <= MAX_LISTED_KEY_COUNT && stagedSpans.isEmpty();
+    List<Bytes> writtenKeys = new ArrayList<>(isListed ? writes.size() : 0);
+    for (int index = 0; isListed && index < writes.size(); index++) {
+      writtenKeys.add(SortedWrites.getKey(writes, index));
+    }
+    if (isListed && writes.size() <= MAX_TRACKED_KEY_COUNT) {
       return new PendingWrite(++lastId, timestamp, writtenKeys, List.of());
     }
     List<KeyRange> covering = new ArrayList<>();
@@ -160,6 +166,6 @@ public final class PendingWrites {
     if (!writes.isEmpty()) {
       covering.add(new KeyRange(writes.getFirst().key(), writes.getLast().key().successor()));
     }
-    return new PendingWrite(++lastId, timestamp, List.of(), covering);
+    return new PendingWrite(++lastId, timestamp, writtenKeys, covering);
   }
 }

@@ -95,7 +95,7 @@ public final class PrepareTracker {
     locks = new LockTable(this::woundHolder, this::recordRelease);
     explicitLocks = new ExplicitLockLog(group, gate, log, locks);
     explicitLocks.restoreLocks();
-    stagedCommits = new StagedCommits(group, gate, log, locks);
+    stagedCommits = new StagedCommits(group, gate, log, locks, reservations);
     chains = new PrepareChains(group, log);
     for (UnresolvedPrepare prepare : group.state().getPrepares()) {
       openPrepare(prepare.getCommand(), prepare.getAppliedNanos()).queried = true;
@@ -138,12 +138,17 @@ public final class PrepareTracker {
     long nowNanos = node.getMonotonicNanos();
     TransactionId id = prepare.id().transaction();
     LockHolder holder = locks.openHolder(new Contender(id, prepare.priority()), nowNanos);
-    PartLocks.ofPrepare(prepare).holdLocks(locks, holder);
+    PartLocks partLocks = PartLocks.ofPrepare(prepare);
+    if (prepare.hasStagedWrites() && holder.getStagedSpans().isEmpty()) {
+      // An earlier leader has staged the chunks, and has had their locks.
+      holder.getStagedSpans().addAll(prepare.stagedSpans());
+      reservations.reserveDeltas(holder, group.state().getStagedWrites().listDeltas(id));
+    } else if (prepare.hasStagedWrites()) {
+      partLocks = partLocks.withoutStagedSpans();
+    }
+    partLocks.holdLocks(locks, holder);
     reservations.reserveDeltas(holder, prepare.writes());
     locks.markPrepared(holder);
-    if (holder.getStagedSpans().isEmpty()) {
-      holder.getStagedSpans().addAll(prepare.stagedSpans());
-    }
     OpenPrepare opened = new OpenPrepare(prepare, openedNanos);
     openPrepares.put(id, opened);
     return opened;
@@ -286,7 +291,7 @@ public final class PrepareTracker {
     node.getClock().observeTimestamp(request.timestamp());
     List<Write> writes =
         aborted
-            ? prepare.command.writes()
+            ? stagedCommits.listAbortedWrites(prepare.command)
             : reservations.commitDeltas(
                 prepare.command.writes(), request.id(), request.timestamp());
     if (!chains.raiseSuccessorVotes(request.id(), request.timestamp())
@@ -338,7 +343,7 @@ public final class PrepareTracker {
       node.getClock().observeTimestamp(request.timestamp());
       recordOutcome(prepare, request);
       stagedCommits.applyChunks(
-          request.id().transaction(),
+          request.id(),
           request.timestamp(),
           () -> resolvePrepare(request, new Call(_ -> {}, node.getMonotonicNanos())));
     }
@@ -346,9 +351,14 @@ public final class PrepareTracker {
 
   /** Makes the commits of unprepared holders ask for the admission of their deltas again. */
   public void dropUnpreparedDeltas() {
-    locks.listHolders().stream()
-        .filter(holder -> !holder.isPrepared())
-        .forEach(reservations::releaseDeltas);
+    for (LockHolder holder : locks.listHolders()) {
+      if (!holder.isPrepared() && holder.getStagedSpans().isEmpty()) {
+        reservations.releaseDeltas(holder);
+      } else if (!holder.isPrepared() && !reservations.listReserved(holder).isEmpty()) {
+        // Its commit would not ask again for the chunks that it has staged.
+        locks.releaseHolder(holder);
+      }
+    }
   }
 
   void releaseUnprepared(TransactionId transaction) {

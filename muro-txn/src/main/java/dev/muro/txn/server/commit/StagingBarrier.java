@@ -43,7 +43,7 @@ final class StagingBarrier {
     return false;
   }
 
-  boolean blocksRequest(Request.Stage request, long nowNanos) {
+  boolean blocksRequest(Request.StagePart request, long nowNanos) {
     return nowNanos < expiryNanos
         && request.contender().priority() > youngestAdmittedPriority
         && spans.stream().anyMatch(request.span().span()::overlaps);

@@ -22,6 +22,7 @@ import dev.muro.txn.state.SortedWrites;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -94,14 +95,18 @@ public final class DeltaAdmission {
     return null;
   }
 
-  /** Returns the key of the delta with which the rows of {@code part} become too large, or null. */
-  public @Nullable Bytes findExcessDelta(CommitPart part) {
+  /**
+   * Returns the key of the delta with which the rows of {@code part} become too large, or null. The
+   * {@code exempt} deltas do not count.
+   */
+  public @Nullable Bytes findExcessDelta(CommitPart part, Set<Write> exempt) {
     if (part.writes().size() <= MAX_COMMIT_VALUE_BYTES / DeltaReservations.MAX_VALUE_BYTES) {
       return null;
     }
     long byteCount = 0;
     for (Write write : SortedWrites.listDeltaCandidates(part.writes())) {
-      Bytes value = write.isDelta() ? log.readLatestValue(write.key()) : null;
+      Bytes value =
+          write.isDelta() && !exempt.contains(write) ? log.readLatestValue(write.key()) : null;
       byteCount += value == null ? 0 : value.length();
       if (byteCount > MAX_COMMIT_VALUE_BYTES) {
         return write.key();

@@ -38,12 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the newest versions at a leader, unapplied writes included. The caller holds the locks. */
 public final class LatestReader {
-  static final Response CHANGED =
-      new Response.Conflict("a row that it read was changed concurrently");
-
-  public static final Response LOCK_LOST =
-      new Response.Conflict("a row or table lock that it relies on was lost");
-
   /** A {@code Waiting} that is sent once the appended entries are applied. Compared by identity. */
   public static final Response AWAITS_VERSIONS = new Response.Waiting(false);
 
@@ -174,8 +168,8 @@ public final class LatestReader {
 
   /**
    * Returns null if {@code reads} would return the same now, whether or not their locks survived,
-   * and {@link #CHANGED} if not. Their locks must be available. Large spans take several steps: the
-   * holder then locks what this one has checked, and the result is {@code Waiting}.
+   * and {@code READ_CHANGED} if not. Their locks must be available. Large spans take several steps:
+   * the holder then locks what this one has checked, and the result is {@code Waiting}.
    */
   public @Nullable Response validateReads(
       List<ObservedRead> reads, LockHolder holder, LockTable locks) {
@@ -187,11 +181,11 @@ public final class LatestReader {
         continue;
       }
       if (read.needsOriginalHolder() && !hasKeptLock(read, holder)) {
-        return LOCK_LOST;
+        return Response.Conflict.LOCK_LOST;
       }
       long timestamp = read.stamp().timestamp();
       if (!dependsOnlyOnStore(read, filters)) {
-        return CHANGED;
+        return Response.Conflict.READ_CHANGED;
       }
       if (read.filter() != null && log.hasUnorderedDeltas(read.range())) {
         // The repeated request finds their versions, and the lock admits no further delta.
@@ -207,7 +201,7 @@ public final class LatestReader {
       if (end == null) {
         if (Mvcc.get(store, read.range().start(), Mvcc.MAX_TIMESTAMP).newestTimestamp() > timestamp
             && !filters.rejectsStoredChanges(read, read.range().toSpan())) {
-          return CHANGED;
+          return Response.Conflict.READ_CHANGED;
         }
         continue;
       }
@@ -235,7 +229,7 @@ public final class LatestReader {
       Bytes scannedEnd = resumeSpan == null ? end : resumeSpan.start();
       if (scan.newestTimestamp() > timestamp
           && !filters.rejectsStoredChanges(read, new Span(start, scannedEnd))) {
-        return CHANGED;
+        return Response.Conflict.READ_CHANGED;
       }
       validatedEnds.put(validated, scannedEnd);
       if (resumeSpan != null) {
@@ -245,7 +239,7 @@ public final class LatestReader {
       remainingBytes -=
           scan.rows().stream().mapToLong(row -> row.key().length() + row.value().length()).sum();
     }
-    return holder.hasAbortedRead() ? CHANGED : null;
+    return holder.hasAbortedRead() ? Response.Conflict.READ_CHANGED : null;
   }
 
   private static void lockValidatedReads(
@@ -263,7 +257,8 @@ public final class LatestReader {
     return stamp.group().equals(group.getGroupId()) && stamp.term() == term;
   }
 
-  private boolean isLockedSinceRead(ReadStamp stamp, LockHolder holder) {
+  /** Returns whether {@code holder} still has the lock of the read with {@code stamp}. */
+  public boolean isLockedSinceRead(ReadStamp stamp, LockHolder holder) {
     return stamp.grantId() == holder.getGrantId() && isOriginalHolder(stamp, holder);
   }
 
