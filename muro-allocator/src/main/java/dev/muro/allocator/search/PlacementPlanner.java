@@ -79,6 +79,12 @@ final class PlacementPlanner {
       return;
     }
     MoveOption best = options.findBestForWhole();
+    if (!competes
+        && !best.target().leader().equals(current.leader())
+        && haveClientsJustArrived(recent)) {
+      history.clearOpportunity();
+      return;
+    }
     if (considerSplit(best) || new LoadBalancer(round).balanceGroup(state, best)) {
       return;
     }
@@ -132,6 +138,13 @@ final class PlacementPlanner {
 
   private boolean isHomeSite(SiteId site) {
     return options.getGroup().traffic().findHomeSite().equals(Optional.of(site));
+  }
+
+  /** A leader returns to a lost site by itself, while the window still names its substitute. */
+  private boolean haveClientsJustArrived(GroupWorkload recent) {
+    return !isHomeSite(current.leader())
+        && recent.traffic().isSignificant()
+        && recent.traffic().findHomeSite().equals(Optional.of(current.leader()));
   }
 
   private boolean isHealthy() {

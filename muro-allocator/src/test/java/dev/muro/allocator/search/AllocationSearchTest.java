@@ -339,6 +339,22 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void leaderThatHasReturnedWithItsClientsStays() {
+    convergeUnderEvenLoad();
+    int substitute = findNearestSite(3);
+    List<GroupState> groups = cluster.getGroups();
+    cluster.loseSite(new SiteId(3));
+    cluster.run(30, createShiftedLoad(3, substitute));
+    cluster.restoreSites();
+    cluster.run(12, createShiftedLoad(3, substitute));
+
+    groups.forEach(group -> cluster.transferLeader(group, group.assignment().leader()));
+
+    assertThat(cluster.run(60, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
+    assertRegionalLayout();
+  }
+
+  @Test
   void restartingSiteKeepsItsSmallCopy() {
     cluster = new SyntheticCluster(SITE_COUNT, 2, 4_000_000);
     convergeUnderEvenLoad();

@@ -178,12 +178,18 @@ final class SyntheticCluster {
                 current.voters(),
                 Comparator.comparingDouble(
                     node -> network.getRoundTripSeconds(site, topology.getSiteOf(node))));
-        putGroup(
-            group.id(),
-            group.spans(),
-            new Assignment(leader, current.voters(), current.readLeaseHolders()));
+        transferLeader(group, leader);
       }
     }
+  }
+
+  /** Gives {@code group} the {@code leader} without a move, as a leader's own transfer does. */
+  void transferLeader(GroupState group, NodeId leader) {
+    Assignment current = group.assignment();
+    putGroup(
+        group.id(),
+        group.spans(),
+        new Assignment(leader, current.voters(), current.readLeaseHolders()));
   }
 
   /** Changes the size of every region, as a load does. */
