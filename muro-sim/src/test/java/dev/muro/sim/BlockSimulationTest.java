@@ -32,15 +32,14 @@ class BlockSimulationTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void layoutChangesLoseNoGuard(long seed) {
+  void layoutChangesFailNoBlock(long seed) {
     BlockWorkload blocks = runBlocks(seed, List.of());
 
     assertThat(blocks.countEvents(Event.LOST_GUARDS)).isZero();
     assertThat(blocks.countEvents(Event.GUARD_WAITS)).isPositive();
-    // Any block can fail if its round ends without a group that then merges.
-    assertThat(blocks.getRefusedCount())
-        .isLessThanOrEqualTo((int) blocks.countEvents(Event.INCOMPLETE_ROUNDS));
-    assertThat(blocks.getCompletedCount()).isGreaterThan(BLOCK_COUNT * 99 / 100);
+    assertThat(blocks.countEvents(Event.INCOMPLETE_ROUNDS)).isZero();
+    assertThat(blocks.getRefusedCount()).isZero();
+    assertThat(blocks.getCompletedCount()).isEqualTo(BLOCK_COUNT);
   }
 
   @ParameterizedTest

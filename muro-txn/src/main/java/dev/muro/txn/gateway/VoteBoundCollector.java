@@ -157,7 +157,9 @@ final class VoteBoundCollector {
 
   /**
    * A reachable leader gets a whole attempt. It may be serving others meanwhile, and could then
-   * prove no earlier timestamp fresh.
+   * prove no earlier timestamp fresh. So does a group without a leader while all voters are
+   * reachable: its leader may be changing for a merge, and the merged group could prove nothing
+   * either.
    */
   private boolean isOverdue(GroupRoute route, int pollCount) {
     long roundTripNanos = node.getRoundTripNanos(route.leader());
@@ -166,7 +168,11 @@ final class VoteBoundCollector {
     return !node.isReachable(route.leader())
         || delayNanos >= Timeouts.ATTEMPT_NANOS
         || (delayNanos >= MARGIN_NANOS && silenceNanos >= Timeouts.ATTEMPT_NANOS)
-        || (delayNanos >= 0 && gateway.caller().isInOutage(route, MARGIN_NANOS));
+        || (delayNanos >= 0
+            && gateway
+                .caller()
+                .isInOutage(
+                    route, node.reachesAllVoters() ? Timeouts.ATTEMPT_NANOS : MARGIN_NANOS));
   }
 
   private List<Span> listUnansweredSpans() {
