@@ -21,6 +21,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The second run with 2 billion postings](second-run-with-2-billion-postings.md)
 - [Clients' records during the redesign of reads, writes and slices](records-before-0.7.0.md)
 - [Measurements before 0.6.0](measurements-before-0.6.0.md)
+- [TPC-C on one node](tpcc.md)
 - [Leads that nobody has run](untested-leads.md)
 - [What the fixes after 0c2ac4b6 cost payday](cost-of-fixes.md)
 - [Where the time goes in payday](where-the-time-goes.md)

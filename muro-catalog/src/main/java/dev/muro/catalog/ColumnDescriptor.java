@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ColumnDescriptor(
     String name, SqlType type, boolean notNull, @Nullable Expression defaultValue, boolean hidden) {
-  static final ColumnDescriptor GENERATED_KEY =
+  public static final ColumnDescriptor GENERATED_KEY =
       new ColumnDescriptor("$row_id", SqlType.UUID, true, null, true);
 
   /** Returns the form of a column while it is being added, which it keeps if that fails. */

@@ -25,6 +25,22 @@ public record TableAlteration(
             .anyMatch(key -> key.referencedTable().equals(result.name()));
   }
 
+  /** Returns whether it drops the primary key of {@code table}, or one of its columns. */
+  public boolean dropsPrimaryKey(TableDescriptor table) {
+    return dropsPrimaryKey(table, result.columns(), droppedConstraints);
+  }
+
+  /**
+   * As above, for an alteration that leaves {@code columns} and drops the constraints {@code
+   * names}.
+   */
+  public static boolean dropsPrimaryKey(
+      TableDescriptor table, List<ColumnDescriptor> columns, List<String> names) {
+    return !table.hasGeneratedKey()
+        && (names.contains(table.findUniqueIndex(table.primaryKey()).orElseThrow().name())
+            || table.primaryKey().stream().anyMatch(column -> columns.get(column).hidden()));
+  }
+
   /** Returns this alteration without its added foreign keys. */
   public TableAlteration withoutForeignKeys() {
     return new TableAlteration(

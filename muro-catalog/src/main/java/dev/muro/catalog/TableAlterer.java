@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ final class TableAlterer {
             original,
             alteration.droppedConstraints());
     catalog = catalog.putTable(table);
+    if (alteration.dropsPrimaryKey(original)) {
+      dropPrimaryKey(table, alteration.cascade(), tableSize);
+      table = catalog.getTable(result.name());
+    }
     dropDependentKeys(table, original, alteration.cascade());
     if (!hasValidPath(table, original)) {
       setPath(catalog.getTable(table.id()), null, List.of());
@@ -55,6 +60,29 @@ final class TableAlterer {
     }
     return catalog.putTable(
         new TableFactory(catalog).addConstraints(catalog.getTable(result.name()), result));
+  }
+
+  /** Replaces the primary key of {@code table} by a generated one, which is its last column. */
+  private void dropPrimaryKey(
+      TableDescriptor table, boolean cascade, ToDoubleFunction<TableDescriptor> tableSize) {
+    if (table.layout().partitioning() != null) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "dropping the primary key of the partitioned table \""
+              + table.name()
+              + "\" is not supported");
+    }
+    for (String name : catalog.listChildren(table).stream().map(TableDescriptor::name).toList()) {
+      setPath(catalog.getTable(name), null, List.of());
+    }
+    dropForeignKeys(table, key -> key.referencedColumns().equals(table.primaryKey()), cascade);
+    TableDefinition.KeyDefinition generatedKey =
+        new TableFactory(catalog).defineGeneratedKey(table.name(), table.columns().size() - 1);
+    catalog =
+        catalog.replaceTable(
+            table.id(),
+            new TableFactory(catalog)
+                .addPrimaryKey(catalog.getTable(table.id()), generatedKey, tableSize));
   }
 
   Catalog reclusterTables(List<LayoutChange.Recluster> changes) {
@@ -157,7 +185,9 @@ final class TableAlterer {
   }
 
   private static boolean isDropped(TableDescriptor table, TableDescriptor original, int column) {
-    return table.columns().get(column).hidden() && !original.columns().get(column).hidden();
+    return column < original.columns().size()
+        && table.columns().get(column).hidden()
+        && !original.columns().get(column).hidden();
   }
 
   /** Removes the constraints in {@code names}, and all that use a dropped column. */
@@ -167,18 +197,15 @@ final class TableAlterer {
         (name, columns) ->
             !names.contains(name)
                 && columns.stream().noneMatch(column -> isDropped(table, original, column));
-    if (!isKept.test(
-        table.findUniqueIndex(table.primaryKey()).orElseThrow().name(), table.primaryKey())) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "dropping the primary key of table \"" + table.name() + "\" is not supported");
-    }
+    // A primary key that is dropped keeps its index until the table has its generated key.
+    IndexDescriptor keyIndex = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     return table
         .withIndexes(
             table.indexes().stream()
                 .filter(
                     index ->
                         index.kind() == IndexDescriptor.Kind.CLUSTERED
+                            || index.equals(keyIndex)
                             || isKept.test(
                                 index.constraint() ? index.name() : "", index.listUsedColumns()))
                 .toList())
@@ -196,12 +223,15 @@ final class TableAlterer {
    */
   private void dropDependentKeys(
       TableDescriptor target, TableDescriptor original, boolean cascade) {
+    dropForeignKeys(target, key -> target.hasLostKey(original, key), cascade);
+  }
+
+  private void dropForeignKeys(
+      TableDescriptor target, Predicate<ForeignKey> isDependent, boolean cascade) {
     for (TableDescriptor source : List.copyOf(catalog.tables().values())) {
       List<ForeignKey> kept =
           source.foreignKeys().stream()
-              .filter(
-                  key ->
-                      key.referencedTableId() != target.id() || !target.hasLostKey(original, key))
+              .filter(key -> key.referencedTableId() != target.id() || !isDependent.test(key))
               .toList();
       if (kept.size() < source.foreignKeys().size()) {
         if (!cascade) {

@@ -222,10 +222,11 @@ public record TableDescriptor(
     if (shadow == null || shadow.mode() != Shadow.Mode.FILLED) {
       return List.of();
     }
-    List<ColumnDescriptor> newColumns = shadow.table().columns;
+    TableDescriptor form = shadow.table();
     return IntStream.range(0, columns.size())
-        .filter(column -> columns.get(column).hidden() && !newColumns.get(column).hidden())
-        .filter(column -> columns.get(column).defaultValue() != null)
+        .filter(
+            column -> columns.get(column).hidden() && columns.get(column).defaultValue() != null)
+        .filter(column -> !form.columns.get(column).hidden() || form.primaryKey.contains(column))
         .boxed()
         .toList();
   }

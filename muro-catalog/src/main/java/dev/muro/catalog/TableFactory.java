@@ -44,11 +44,7 @@ final class TableFactory {
     List<ColumnDescriptor> columns = new ArrayList<>(definition.columns());
     TableDefinition.KeyDefinition primaryKey = definition.primaryKey();
     if (primaryKey == null) {
-      primaryKey =
-          new TableDefinition.KeyDefinition(
-              GeneratedNames.chooseName(
-                  definition.name(), List.of(), "$row_id", catalog::containsName),
-              List.of(columns.size()));
+      primaryKey = defineGeneratedKey(definition.name(), columns.size());
       columns.add(ColumnDescriptor.GENERATED_KEY);
     }
 
@@ -67,7 +63,7 @@ final class TableFactory {
             columns,
             primaryKey,
             foreignKeys,
-            chooseParentKey(columns, foreignKeys, tableSize),
+            chooseParentKey(columns, primaryKey, foreignKeys, tableSize),
             List.of());
     return appendUniqueKeys(table, definition).withConstraints(foreignKeys, definition.checks());
   }
@@ -82,7 +78,8 @@ final class TableFactory {
       TableDefinition.KeyDefinition primaryKey,
       ToDoubleFunction<TableDescriptor> tableSize) {
     checkNameIsFree(table.name(), primaryKey.name());
-    ForeignKey parentKey = chooseParentKey(table.columns(), table.foreignKeys(), tableSize);
+    ForeignKey parentKey =
+        chooseParentKey(table.columns(), primaryKey, table.foreignKeys(), tableSize);
     TableDescriptor result = rebuildTable(table, primaryKey, parentKey, List.of());
     if (table.layout().partitioning() == null) {
       return result;
@@ -117,6 +114,12 @@ final class TableFactory {
   TableDescriptor fragmentTable(
       TableDescriptor table, LayoutChange.Fragment change, boolean reusesKeySpaces) {
     return new LayoutFactory(table, reusesKeySpaces, () -> nextKeySpaceId++).fragmentTable(change);
+  }
+
+  TableDefinition.KeyDefinition defineGeneratedKey(String tableName, int column) {
+    return new TableDefinition.KeyDefinition(
+        GeneratedNames.chooseName(tableName, List.of(), "$row_id", catalog::containsName),
+        List.of(column));
   }
 
   private TableDescriptor rebuildTable(
@@ -359,11 +362,13 @@ final class TableFactory {
 
   private @Nullable ForeignKey chooseParentKey(
       List<ColumnDescriptor> columns,
+      TableDefinition.KeyDefinition primaryKey,
       List<ForeignKey> foreignKeys,
       ToDoubleFunction<TableDescriptor> tableSize) {
     Function<ForeignKey, TableDescriptor> target = key -> catalog.getTable(key.referencedTableId());
     return foreignKeys.stream()
         .filter(key -> canDerivePath(columns, key) && !key.getRules().wasSuspended())
+        .filter(key -> !isBetterInKeyOrder(primaryKey.columns(), key))
         .max(
             Comparator.comparing(
                 target,
@@ -371,6 +376,28 @@ final class TableFactory {
                     .thenComparingInt(TableDescriptor::suffixDepth)
                     .thenComparingInt(TableDescriptor::id)))
         .orElse(null);
+  }
+
+  /**
+   * Returns whether a table with at most one row per parent should keep its own key. Under its
+   * parents, a range of that key would read all parents without a row, as the head of a queue
+   * would. If the key begins with the root's, its ranges can still be placed in their root's site.
+   */
+  private boolean isBetterInKeyOrder(List<Integer> primaryKey, ForeignKey key) {
+    if (!primaryKey.equals(key.columns())) {
+      return false;
+    }
+    boolean losesKeyOrder = false;
+    for (var ancestor = catalog.getTable(key.referencedTableId());
+        ancestor != null;
+        ancestor = catalog.findParent(ancestor)) {
+      List<Integer> storedOrder = ancestor.getClusteredIndex().columns();
+      if (!storedOrder.getFirst().equals(ancestor.primaryKey().getFirst())) {
+        return false;
+      }
+      losesKeyOrder |= !storedOrder.equals(ancestor.primaryKey());
+    }
+    return losesKeyOrder;
   }
 
   boolean canDerivePath(List<ColumnDescriptor> columns, ForeignKey key) {

@@ -65,6 +65,28 @@ class RowsReadTest {
   }
 
   @Test
+  void headOfATenantsQueueSkipsParentsWithoutChildren() {
+    try (TestCluster cluster = new TestCluster(128 << 20)) {
+      cluster.execute(
+          """
+          CREATE TABLE customers (shop int, id int, PRIMARY KEY (shop, id));
+          CREATE TABLE orders (shop int, id int, customer_id int NOT NULL, PRIMARY KEY (shop, id), FOREIGN KEY (shop, customer_id) REFERENCES customers);
+          CREATE TABLE open_orders (shop int, id int, PRIMARY KEY (shop, id), FOREIGN KEY (shop, id) REFERENCES orders);
+          INSERT INTO customers SELECT 1, generate_series(0, 99);
+          INSERT INTO orders SELECT 1, n, n % 100 FROM generate_series(1, 3000) n;
+          INSERT INTO open_orders SELECT 1, generate_series(2001, 3000)
+          """);
+      cluster.analyzeTables();
+      cluster.store.returnedRowCount.set(0);
+
+      assertThat(cluster.query("SELECT min(id) FROM open_orders WHERE shop = 1"))
+          .containsExactly("2001");
+      assertThat(cluster.store.returnedRowCount.get())
+          .isLessThanOrEqualTo(MAX_READ_FACTOR * MIN_EXPECTED_READ_COUNT);
+    }
+  }
+
+  @Test
   @ExpectedFailure(bug = "range-reads-childless-parents", message = "rows read for one row")
   void minimumSkipsParentsWithoutChildren() {
     try (TestCluster cluster = new TestCluster(128 << 20)) {

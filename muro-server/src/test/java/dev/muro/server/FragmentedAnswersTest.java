@@ -17,7 +17,8 @@ class FragmentedAnswersTest extends ClusterTestBase {
   private static final int REQUESTS_PER_LAYOUT = 12;
 
   @ParameterizedTest
-  @ValueSource(strings = {"constraints", "subqueries", "alter-table", "random-1"})
+  @ValueSource(
+      strings = {"constraints", "subqueries", "alter-table", "drop-primary-key", "random-1"})
   void replaysScript(String name) throws Exception {
     RandomLayouts layouts =
         new RandomLayouts(

@@ -30,6 +30,7 @@ class RecordedAnswersTest extends ClusterTestBase {
         "statements",
         "schema-changes",
         "alter-table",
+        "drop-primary-key",
         "stored-literals",
         "rare-forms",
         "return-bodies",

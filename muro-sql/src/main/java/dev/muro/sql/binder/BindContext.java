@@ -411,10 +411,8 @@ public final class BindContext {
     }
   }
 
-  /** Returns the {@link NamedValue#useListener} of {@code column}. */
-  public Runnable getUseListener(Expression column) {
-    ViewColumnUsage usage = columnUsage;
-    return usage == null ? NamedValue.NO_LISTENER : () -> usage.recordUse(column);
+  public @Nullable ViewColumnUsage getColumnUsage() {
+    return columnUsage;
   }
 
   long getPlanHeapBytes() {

@@ -8,7 +8,7 @@ import dev.muro.types.expr.Expression;
  * @param useListener runs when a name or {@code *} selects the column
  */
 public record NamedValue(String name, Expression value, Runnable useListener) {
-  static final Runnable NO_LISTENER = () -> {};
+  public static final Runnable NO_LISTENER = () -> {};
 
   public NamedValue(String name, Expression value) {
     this(name, value, NO_LISTENER);

@@ -8,6 +8,7 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableAction;
+import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.BoundStatement;
@@ -73,24 +74,37 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
   }
 
   /**
-   * Drops precede type changes, except those of columns, which USING may read. Validations and
-   * trigger modes come last.
+   * Drops precede a new primary key and type changes, except those of columns, which USING may
+   * read. Validations and trigger modes come last.
    */
   private static List<List<TableAction>> groupActions(List<TableAction> actions) {
     boolean changesTypes = actions.stream().anyMatch(TableAction.SetType.class::isInstance);
+    boolean addsPrimaryKey = actions.stream().anyMatch(AlterStepBinder::addsPrimaryKey);
     Map<Integer, List<TableAction>> steps = new TreeMap<>();
     for (int index = 0; index < actions.size(); index++) {
       TableAction action = actions.get(index);
       int stepIndex =
           switch (action) {
             case TableAction.SetType _ -> 1;
-            case TableAction.DropColumn _ -> 2;
+            case TableAction.DropColumn _ -> addsPrimaryKey && !changesTypes ? 0 : 2;
             case TableAction.ValidateConstraint _, TableAction.SetTriggerMode _ -> 3 + index;
-            default -> changesTypes && AlterTableBinder.getPassIndex(action) == 0 ? 0 : 2;
+            default ->
+                (changesTypes || addsPrimaryKey) && AlterTableBinder.getPassIndex(action) == 0
+                    ? 0
+                    : 2;
           };
       steps.computeIfAbsent(stepIndex, _ -> new ArrayList<>()).add(action);
     }
     return List.copyOf(steps.values());
+  }
+
+  private static boolean addsPrimaryKey(TableAction action) {
+    return switch (action) {
+      case TableAction.AddConstraint add -> add.constraint() instanceof TableConstraint.PrimaryKey;
+      case TableAction.AddColumn add ->
+          add.constraints().stream().anyMatch(TableConstraint.PrimaryKey.class::isInstance);
+      default -> false;
+    };
   }
 
   static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {

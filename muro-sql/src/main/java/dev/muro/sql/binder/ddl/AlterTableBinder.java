@@ -25,6 +25,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
 import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -67,6 +68,11 @@ final class AlterTableBinder {
     actions.stream()
         .sorted(Comparator.comparingInt(AlterTableBinder::getPassIndex))
         .forEach(this::bindAction);
+    if (dropsPrimaryKey()) {
+      fillValues.put(
+          columns.size(), new Expression.Call("gen_random_uuid()", List.of(), SqlType.UUID));
+      columns.add(ColumnDescriptor.GENERATED_KEY);
+    }
     TableDefinition result =
         definitions.bindAdditions(tableName, columns, constraintNames, addedConstraints);
     if (result.primaryKey() != null && !table.hasGeneratedKey()) {
@@ -85,7 +91,12 @@ final class AlterTableBinder {
         fillValues,
         List.copyOf(notices),
         sequenceEdits,
-        fillNeedsSession || !sequenceEdits.isEmpty());
+        // The old form could not store the duplicates that the new one admits.
+        fillNeedsSession || !sequenceEdits.isEmpty() || dropsPrimaryKey());
+  }
+
+  private boolean dropsPrimaryKey() {
+    return TableAlteration.dropsPrimaryKey(table, columns, droppedConstraints);
   }
 
   /** Drops come first, then added columns, then NOT NULL, then everything else. */
@@ -153,7 +164,7 @@ final class AlterTableBinder {
         if (!notNull) {
           checkNotIdentity(index);
         }
-        if (!notNull && table.primaryKey().contains(index)) {
+        if (!notNull && table.primaryKey().contains(index) && !dropsPrimaryKey()) {
           throw new MuroException(
               SqlState.INVALID_TABLE_DEFINITION, "column \"" + name + "\" is in a primary key");
         }
@@ -254,15 +265,14 @@ final class AlterTableBinder {
       return;
     }
     cascade |= drop.cascade();
-    List<String> readers = ViewColumnUsage.listReadingViews(resolver, table, index);
-    if (!readers.isEmpty()) {
-      dropDependent(
-          drop, readers.getFirst(), (current, _) -> Views.dropDefinitions(current, readers, true));
-    }
+    String description = describeColumn(drop.name());
+    dropViews(
+        description, drop.cascade(), ViewColumnUsage.listReadingViews(resolver, table, index));
     for (TriggerDescriptor trigger : Triggers.listTriggers(catalog, table.name())) {
       if (StoredRows.usesColumn(trigger, table, index)) {
         dropDependent(
-            drop,
+            description,
+            drop.cascade(),
             "trigger " + trigger.name(),
             (current, _) -> SchemaObjects.replaceObjects(current, trigger::equals, List.of()));
       }
@@ -270,14 +280,23 @@ final class AlterTableBinder {
     columns.set(index, columns.get(index).toDroppedForm());
   }
 
-  /** Applies {@code removal} if {@code drop} has CASCADE, and otherwise fails with 2BP01. */
+  private void dropViews(String description, boolean isCascade, List<String> names) {
+    if (!names.isEmpty()) {
+      dropDependent(
+          description,
+          isCascade,
+          names.getFirst(),
+          (current, _) -> Views.dropDefinitions(current, names, true));
+    }
+  }
+
+  /** Applies {@code removal} if {@code isCascade}, and otherwise fails with 2BP01. */
   private void dropDependent(
-      TableAction.DropColumn drop, String dependentName, CatalogEdit removal) {
-    if (!drop.cascade()) {
+      String description, boolean isCascade, String dependentName, CatalogEdit removal) {
+    if (!isCascade) {
       throw new MuroException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-          "cannot drop %s because %s depends on it"
-              .formatted(describeColumn(drop.name()), dependentName));
+          "cannot drop %s because %s depends on it".formatted(description, dependentName));
     }
     definitions.getSequenceEdits().add(removal);
   }
@@ -293,6 +312,14 @@ final class AlterTableBinder {
     if (constraintNames.remove(name)) {
       cascade |= drop.cascade();
       droppedConstraints.add(name);
+      if (TableAlteration.dropsPrimaryKey(table, table.columns(), List.of(name))) {
+        List<String> views = ViewColumnUsage.listGroupingViews(resolver, table);
+        dropViews("constraint " + name, drop.cascade(), views);
+        views.forEach(
+            view ->
+                notices.add(
+                    new Notice(SqlState.SUCCESSFUL_COMPLETION, "drop cascades to view " + view)));
+      }
     } else {
       skipOrFail(
           drop.ifExists(),

@@ -6,6 +6,7 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.WholeRows;
+import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlArray;
@@ -50,7 +51,7 @@ public record AddedFields(BindContext context) {
     if (source instanceof Expr.Row row && row.hasStar()) {
       // A dump could not leave out a part of the star.
       known.forEach(index -> context.recordColumnSource(value, table, index));
-      context.getUseListener(value).run();
+      ViewColumnUsage.createUseListener(context, value).run();
     }
     List<Integer> positions = StoredRows.mapFieldPositions(known, table);
     if (positions.equals(IntStream.range(0, known.size()).boxed().toList())) {

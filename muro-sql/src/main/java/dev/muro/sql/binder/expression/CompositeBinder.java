@@ -9,6 +9,7 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.WholeRows;
+import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.types.SqlType;
@@ -209,7 +210,9 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
       Expression value = table.columns().get(index).hidden() ? null : fields.next().value();
       if (value != null && !names.get(index).isEmpty()) {
         context.recordColumnSource(value, table, index);
-        known.add(new NamedValue(names.get(index), value, context.getUseListener(value)));
+        known.add(
+            new NamedValue(
+                names.get(index), value, ViewColumnUsage.createUseListener(context, value)));
       }
     }
     return known;

@@ -21,6 +21,7 @@ import dev.muro.sql.binder.PartitionTargets;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.WholeRows;
 import dev.muro.sql.binder.ddl.ViewBinder;
+import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
@@ -518,7 +519,7 @@ public final class FromBinder {
     for (String name : applyColumnAliases(alias.name(), names, alias.columns())) {
       ColumnReference column = columns.get(values.size());
       context.setOrigin(column, new BindContext.ColumnOrigin(alias.name(), name, primaryKey));
-      values.add(new NamedValue(name, column, context.getUseListener(column)));
+      values.add(new NamedValue(name, column, ViewColumnUsage.createUseListener(context, column)));
     }
     return outer.createChild(alias.name(), List.copyOf(values));
   }

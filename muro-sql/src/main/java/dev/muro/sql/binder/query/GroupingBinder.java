@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ValueEquivalence;
 import dev.muro.types.SqlArray;
@@ -237,6 +238,10 @@ public final class GroupingBinder {
               .formatted(origin == null ? "?column?" : origin.tableAlias() + "." + origin.name()));
     }
     dependentColumns.add(origin);
+    ViewColumnUsage usage = context.getColumnUsage();
+    if (usage != null) {
+      usage.recordUngroupedUse(column);
+    }
     // The primary key decides the groups, so this type needs no equality.
     appendKey(column, column.type());
     if (sets != null) {
