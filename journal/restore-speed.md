@@ -21,3 +21,20 @@ The target is still missed. The noise exceeds each step's gain, and the last ste
 
 In two profiles the JIT compilers took about 60% of the CPU. The rest is flat: over a dozen passes over all tables or objects, and a rewrite of up to 1,024 fences.
 Each change still logs the whole catalog, here 127 KB. Storing changes instead of catalogs, in a structure with indexes by name, is the remedy.
+
+## Large tables
+
+`pg_restore -j3` of a bank with 100,000 customers and accounts and 1.2 million postings, into three sites that share four cores of a busy machine. PostgreSQL needs 7 s for one copy, and the target is 30 s. One run each:
+
+| Seconds | Before | After |
+|---|---|---|
+| The postings' rows | 20 | About the same |
+| Their index; primary key; foreign key | 37; 36; 14 | 18; 21; 7 |
+| The customers' trigram index; their primary key, which copies it | 32; 30 | 18; 11 |
+| All, in 280 and 228 s of CPU | 113 | 75 |
+
+A batch delayed the node loop, the delay shrank the [background budget](background-budget.md), and each batch then paused for 140 ms, although no client waited. A node that gets at most 20 requests a second in each admission queue now skips those pauses.
+A batch of the trigram index had about 75,000 entries and was staged, so its entries now count toward its size. The two changes were not measured apart.
+
+**The target is missed.** The four steps of the postings run in turn, each on one thread, and the cap of 6 MiB/s bounds the two that copy. That cap protects tellers on slow links of other nodes, which a leader cannot see.
+A late primary key copies the rows and their index again, because both are keyed by the row's position. Reaching 30 s needs the measured rate of each link, and several workers per group.

@@ -51,6 +51,9 @@ public final class AdmissionQueue {
 
   private static final long DEMAND_WINDOW_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** In a window. Monitoring and a few administrators' sessions stay below this. */
+  private static final int MAX_IDLE_REQUEST_COUNT = 20;
+
   private record EarlierPermit(Permit permit, long expiryNanos) {}
 
   private record Waiter(long arrivalNanos, CompletableFuture<Admission> decision) {}
@@ -74,6 +77,7 @@ public final class AdmissionQueue {
   private volatile boolean shedding;
   private volatile long lastTickNanos;
   private volatile double demandFactor = 1;
+  private volatile boolean isIdle;
 
   /** Confined to {@link #runTick}, as are the following fields. */
   private long backlogStartNanos;
@@ -143,6 +147,11 @@ public final class AdmissionQueue {
     return demandFactor;
   }
 
+  /** Returns whether hardly any request has arrived in the last second. */
+  public boolean isIdle() {
+    return isIdle;
+  }
+
   /** Adapts to the loops' present queueing delay, and ends overdue waits. For one thread. */
   public void runTick(long delayNanos) {
     long nowNanos = monotonicNanos.getAsLong();
@@ -168,10 +177,10 @@ public final class AdmissionQueue {
       shedding = false;
     }
     if (nowNanos - windowStartNanos >= DEMAND_WINDOW_NANOS) {
-      demandFactor =
-          1
-              + (double) (refusalCount.sumThenReset() + waitingCount.get())
-                  / Math.max(1, admittedCount.sumThenReset());
+      long admitted = admittedCount.sumThenReset();
+      long unserved = refusalCount.sumThenReset() + waitingCount.get();
+      demandFactor = 1 + (double) unserved / Math.max(1, admitted);
+      isIdle = admitted + unserved <= MAX_IDLE_REQUEST_COUNT;
       windowStartNanos = nowNanos;
     }
   }

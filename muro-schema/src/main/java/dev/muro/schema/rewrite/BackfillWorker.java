@@ -1,5 +1,6 @@
 package dev.muro.schema.rewrite;
 
+import dev.muro.common.resource.ResourceControls;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -325,12 +326,14 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         backfill.pass().isReadOnly()
             ? FULL_BATCH_CPU_NANOS
             : FULL_BATCH_CPU_NANOS * batchRows / maxBatchRows;
+    ResourceControls controls = context.environment().controls();
+    // Without clients, the delays that shrink the budget are those of the batches themselves.
     long budgetNanos =
-        context
-            .environment()
-            .controls()
-            .background()
-            .chargeWork(chooseBackgroundClass(backfill), Math.min(elapsedNanos, cpuNanos));
+        controls.admission().isIdle() && controls.readAdmission().isIdle()
+            ? 0
+            : controls
+                .background()
+                .chargeWork(chooseBackgroundClass(backfill), Math.min(elapsedNanos, cpuNanos));
     context.sleepFor(Duration.ofNanos(Math.max(budgetNanos, linkNanos - elapsedNanos)));
   }
 

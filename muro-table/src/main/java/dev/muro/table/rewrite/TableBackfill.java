@@ -1,5 +1,6 @@
 package dev.muro.table.rewrite;
 
+import dev.muro.types.SqlArray;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   /** Bounds a batch's writes well below the limit of a transaction. */
   private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  /** What each entry of an inverted index takes of that limit, besides its term. */
+  private static final long TERM_ENTRY_BYTES = 200;
 
   /** What is done to each row. */
   public enum Pass {
@@ -204,7 +208,11 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
         estimateHeapBytes(Arrays.asList(newRow)) - estimateHeapBytes(Arrays.asList(row));
     for (IndexDescriptor index : indexes) {
       if (IndexExpressions.hasEntry(index, newRow)) {
-        heapBytes += estimateHeapBytes(IndexExpressions.computeKey(index, newRow));
+        List<@Nullable Object> key = IndexExpressions.computeKey(index, newRow);
+        heapBytes += estimateHeapBytes(key);
+        if (index.isInverted() && key.getFirst() instanceof SqlArray terms) {
+          heapBytes += TERM_ENTRY_BYTES * terms.getElements().size();
+        }
       }
     }
     return heapBytes;
