@@ -89,9 +89,42 @@ At 8,000 postings a second, today's options thus need 0.4 cores and 150 MB/s (co
 RocksDB also spreads their size over all keys, so the allocator would have seen 1,010 MB of narrow rows that take 52. A larger level 0 halves the cost, but every seek then opens four times as many iterators,
 which caused the overload above. A RocksDB instance or column family of their own would allow it for documents alone, and needs an atomic flush of both.
 
+On a real region with one node of two cores, 2,200 such postings a second for a minute cost 41 µs of compaction each, or 4% of the node, and level 0 reached 16 files. That month was still small.
+
+## Scans
+
+Seconds on a real region of 48.8 million postings, on two cores at a load average of 50 to 65. Each cell has four to six runs, not alternated.
+
+| | Totals | Flows | Exposure | Dormant | High risk |
+|---|---|---|---|---|---|
+| Column blocks of unsliced rows, [earlier](two-billion-postings.md) | 0.84 | 0.93 | 0.73 | 0.94 | 3.4 |
+| Segments | 0.24 to 0.44 | 0.39 to 0.68 | 0.16 to 0.26 | **2.1 to 2.9** | 0.76 to 0.98 |
+| Keys are built in place, and the slices merged through a sorted queue | 0.24 to 0.47 | | | 1.8 to 1.9 | |
+| `EXISTS` reads one row per parent and slice | 0.25 to 0.35 | | | 1.0 to 1.2 | |
+
+The search for dormant accounts merges twelve months, in runs of three rows. A heap took nine comparisons per run. A slice that has advanced nearly always belongs at the end, which one comparison shows.
+In the totals, comparing keys for the two path joins now takes about a quarter, and building them an eighth. Joining on the segments' integer columns would avoid both.
+
+The first totals took 1.7 s after the load, and 2.0 s when 15 s had passed since a restart. Directly after a start without the warm-up they took 7.3 s, of which the query had 1.7 s of CPU:
+the compiler, cache loads and statistics had the rest. Over half of the query builds the column blocks of accounts and customers, which a restart discards. **So the target of 1 s is missed.**
+
+## Backups
+
+A snapshot copies each unchanged segment as an object of its own, named by a random identifier in the segment's index. A digest of the content would need a read of the file, and its checksum has only 32 bits.
+The price is that each replica has its own segments: when another node exports a group, it stores them all again. Files of rows are the same from every replica.
+
+A restore still commits rows, since a file that bypasses the log would need its own rules for followers, mirrors and hints. It imports each group's segments in key order, and the nodes read the backup's catalog
+before it is installed, so the rows become [inline segments](inline-segments.md). The real region, with 140,000 newer postings of 2.8 KB:
+
+| | Time | CPU |
+|---|---|---|
+| The first snapshot, 936 MB | 8.7 s | 9.5 s. A quarter of the postings had taken 14.5 s. |
+| Again | 5.1 s | 5.7 s |
+| A restore into one node of three cores, with the same count and sum | 75 s | 189 s, or 3.9 µs a row |
+
 ## What remains
 
-- Documents of the open month, as above. A load's documents are also written a second time when they are sealed.
-- Backups hold rows, not segments, so a restore writes and seals them again. A snapshot remembers its shared files only until the node restarts, and still reads them at the location.
+- Documents of the open month, as above.
+- A restore decodes and encodes each segment. A snapshot still reads the objects that it shares at the location, to replace damaged ones.
 - A changed row makes a scan read its block of 256 rows as rows until the rewrite. Changes all over a month were not timed.
 - Column blocks that were built before a seal stay until the next scan of their rows, or for a day.

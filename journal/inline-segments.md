@@ -30,3 +30,69 @@ Only the last option was built.
 
 The set of extents now changes with each commit, and has up to 25,000 members. A change therefore copies references, and touches only the changed extents.
 A lookup of many keys used to start again after any change, which could have gone on for ever. It now repeats only the keys whose extent has changed.
+
+## Measured
+
+CPU is that of the whole node while postings load. The loader sends 5,000 rows per `COPY` on four connections per site:
+
+```sh
+muro bench steady --ids scattered --customers C --accounts A --history-rows R --document-bytes 0 --load-connections 4 --rate 100 --no-audits
+```
+
+| Three sites of one core, 6 million postings, with a directory entry per row | Before | Inline segments |
+|---|---|---|
+| CPU until the load ends; 10 s later | 344 s; 366 s | 353 s; 365 s |
+| Segments by then | 64 MB | 230 MB, which is all |
+| CPU until all were sealed | 410 s | |
+| Written; the disks' peak | 7.0 GB; 3.1 GB | 4.8 GB; 2.0 GB |
+
+**I had expected the CPU to halve.** The encoding only moved from the sealer to the writer, the directory entries still took the memtables, and a fifth of each node was its compiler.
+The rest of the gain needed [loads without those entries](whole-slices.md), which were not measured without inline segments.
+
+| One node | µs per row | Rows/s | Written per row |
+|---|---|---|---|
+| Three cores, 12 million postings, with directory entries | 22 | 108,000 | 247 bytes |
+| The same without them | 8.7 | 330,000 | 103 bytes |
+| Two cores, a real region of 48.8 million, beside a build | 8.7 | 210,000 | 129 bytes, with the accounts |
+
+The region takes 640 MB in 217 files, or 13 bytes a posting, and the node's directory peaked at 1.4 GB.
+Its profile has sessions at 41%, the store's writer at 20%, the node loop at 15%, the collector at 11%, the sealer at 4% and RocksDB's threads at 2%.
+A follower does about a third of that, so **three copies need about 14 µs (computed), and miss the target of 10.** The writer spends 1.1 µs on encoding and verifying.
+
+**Three bytes written per byte stored are out of reach for narrow rows.** The log alone writes a row's 75 bytes, six times what its segment keeps. That would need a compressed log.
+
+### A scan that followed the load
+
+The region's load fell from 150,000 to 45,000 rows/s after 50 s, and RocksDB's seeks took 60% of the node, on its loop. I first took them for the checks of foreign keys.
+They were the statistics' scan of the table. Each loaded row is newer than its snapshot, and cost it a seek in the history. So the scan never overtook the load, and never ended.
+A read on the loop now leaves to a view after 16 such seeks, and the view steps through the history with one iterator. The load then kept its rate to the end.
+
+## Documents
+
+Slices had ended the [ingestion](loading-sorted-files.md) of wide rows: a commit of 7 MB has 24 runs of 290 KB, and a table file needs 1.5 MB.
+
+| Option | Verdict |
+|---|---|
+| Inline segments | Their 100 MB would hold five runs of each month and region. Files of 1 MB result, with holes that later commits cut. |
+| Memtables, and seals close behind the load | Level 0 is compacted at 320 MB, before most of its rows can be sealed. |
+| One file per commit | It is written only once, but a dropped month would free nothing until all files were rewritten. |
+| A small file per run, which a seal copies like an inline segment | Chosen. It costs a sync per run. A document's address became relative to its block, so the copy decodes nothing. |
+
+One node on three cores loaded 450,000 postings of 2.8 KB, or 1.3 GB, which it stores in 0.98 GB:
+
+| | Before | Run files, two runs |
+|---|---|---|
+| Written, of which by RocksDB | 6.1 GB; 3.6 GB | 3.4 GB; 0.04 GB |
+| The directory's peak | 2.2 GB | 1.3 and 1.6 GB |
+| CPU until all were sealed | 88 s | 78 and 79 s |
+| The load's end; all sealed, in steps of 10 s | 18 s; 48 s | 29 and 26 s; 10 s later |
+
+So the client waits longer. The store's writer now compresses each document, for about 11 µs, which the sealer did after the load. Creating a Zstandard context for each read of a document
+had cost as much again; contexts are now pooled.
+
+## What remains
+
+- The loads of customers and accounts still wait for at most six groups per global index. With more, a commit has under 512 keys in each, and escapes the pauses that the first splits
+  [need](bulk-loading.md). That could not be tried on four cores. On three sites those rows cost 76 µs each, in a flat profile.
+- Runs are encoded on one thread. Several would raise the rate of wide loads.
+- The first second of a load, and a load in random key order, take the memtables.

@@ -14,7 +14,7 @@ final class CellTag {
   /** The number is the offset of the field's length and bytes in the block's heap. */
   static final int INLINE = 1;
 
-  /** The number is the offset and the length of a {@link Documents document} in the file. */
+  /** The number is the offset and the length of a {@link Documents document} of the block. */
   static final int DOCUMENT = 2;
 
   /** An integer of a key. The second parameter is 1 for descending order. */

@@ -1,5 +1,7 @@
 package dev.muro.storage.segment;
 
+import java.lang.ref.Cleaner;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import dev.muro.common.Bytes;
@@ -22,6 +24,20 @@ final class Documents {
   /** A compression that saves less than this fraction is not worth the time of each read. */
   private static final int MIN_SAVING_DIVISOR = 8;
 
+  private static final Cleaner CLEANER = Cleaner.create();
+
+  /** Creating a context takes longer than decompressing a document. */
+  private static final SmallPool<Decompressor> DECOMPRESSORS = new SmallPool<>(Decompressor::new);
+
+  /** Frees its native context once the pool has dropped it. */
+  private static final class Decompressor {
+    final ZstdDecompressCtx context = new ZstdDecompressCtx();
+
+    Decompressor() {
+      CLEANER.register(this, context::close);
+    }
+  }
+
   private Documents() {}
 
   /** Appends documents to a file. Not thread-safe. */
@@ -30,12 +46,21 @@ final class Documents {
     private final BytesWriter page = new BytesWriter();
     private byte[] compressed = {};
     private @Nullable ZstdCompressCtx compressor;
+    private long baseAddress;
 
     Writer(PageWriter pages) {
       this.pages = pages;
     }
 
-    /** Returns the number of the cell: the {@link PageWriter#writePage address} of the page. */
+    /** Call it before the first document of each block. */
+    void startBlock() {
+      baseAddress = PageWriter.createAddress(pages.getSizeBytes(), 0);
+    }
+
+    /**
+     * Returns the number of the cell: the {@link PageWriter#writePage address} of the page, from the
+     * block's first document on. So a block and its documents can be copied to another offset.
+     */
     long writeDocument(byte[] source, int start, int end) throws IOException {
       int length = end - start;
       int capacity = Math.toIntExact(Zstd.compressBound(length));
@@ -52,13 +77,14 @@ final class Documents {
       } else {
         page.writeRaw(source, start, length);
       }
-      return pages.writePage(page);
+      return pages.writePage(page) - baseAddress;
     }
 
     @Override
     public void close() {
       if (compressor != null) {
         compressor.close();
+        compressor = null;
       }
     }
   }
@@ -71,8 +97,11 @@ final class Documents {
       return Bytes.wrap(Arrays.copyOfRange(page, Integer.BYTES, contentLength));
     }
     byte[] document = new byte[length];
+    Decompressor decompressor = DECOMPRESSORS.acquire();
     long decodedLength =
-        Zstd.decompressByteArray(document, 0, length, page, Integer.BYTES, storedLength);
+        decompressor.context.decompressByteArray(
+            document, 0, length, page, Integer.BYTES, storedLength);
+    DECOMPRESSORS.release(decompressor);
     Invariants.check(decodedLength == length, "a document does not have its %s bytes", length);
     return Bytes.wrap(document);
   }

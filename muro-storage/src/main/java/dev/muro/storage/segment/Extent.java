@@ -23,6 +23,10 @@ record Extent(Span range, LiveSegment segment, long sizeBytes, boolean coversFil
     return coversFile && segment.getOverlayWriteCount() == 0;
   }
 
+  boolean isRun() {
+    return segment.isRun();
+  }
+
   boolean isInline() {
     return segment.getFile().isInline();
   }

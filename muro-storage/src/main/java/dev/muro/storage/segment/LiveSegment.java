@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * their key range. A read of the other blocks skips RocksDB. Thread-safe.
  */
 final class LiveSegment {
-  /** The objects of an inline segment, its index and its extent. */
-  private static final int INLINE_OVERHEAD_BYTES = 768;
+  /** The objects of a run's segment, its index and its extent. */
+  private static final int RUN_OVERHEAD_BYTES = 768;
 
   private final long id;
   private final SegmentFile file;
@@ -26,10 +26,14 @@ final class LiveSegment {
   /** The number of {@link SegmentSet}s in use that have this segment. */
   private final AtomicInteger referenceCount = new AtomicInteger();
 
-  /** Those of an inline segment whose blocks a seal may copy. A restart loses them. */
+  /** Whether it holds one {@link RunInliner run} of a load, until a seal merges it. */
+  private final boolean isRun;
+
+  /** Those of a run whose blocks a seal may copy. A restart loses them. */
   private final int @Nullable [] keyHashes;
 
-  LiveSegment(long id, SegmentFile file, int @Nullable [] keyHashes) {
+  LiveSegment(long id, SegmentFile file, boolean isRun, int @Nullable [] keyHashes) {
+    this.isRun = isRun;
     this.keyHashes = keyHashes;
     this.id = id;
     this.file = file;
@@ -44,15 +48,18 @@ final class LiveSegment {
     return file;
   }
 
+  boolean isRun() {
+    return isRun;
+  }
+
   int @Nullable [] getKeyHashes() {
     return keyHashes;
   }
 
-  /** Returns 0 for a file. */
-  long getInlineHeapBytes() {
-    return file.isInline()
-        ? INLINE_OVERHEAD_BYTES + file.getSizeBytes() + (long) Integer.BYTES * file.getRowCount()
-        : 0;
+  /** Returns 0 unless it is a run. */
+  long getRunHeapBytes() {
+    long contentBytes = file.isInline() ? file.getSizeBytes() : 0;
+    return isRun ? RUN_OVERHEAD_BYTES + contentBytes + (long) Integer.BYTES * file.getRowCount() : 0;
   }
 
   /** Records that RocksDB has or will have an entry of {@code key}. */

@@ -77,7 +77,7 @@ public final class MergedView implements StoreView {
 
   @Override
   public @Nullable SealedRange findSealedRange(Span range) {
-    List<Extent> extents = set.listFileExtents(range);
+    List<Extent> extents = set.listSealedExtents(range);
     return extents.isEmpty()
         ? null
         : extents

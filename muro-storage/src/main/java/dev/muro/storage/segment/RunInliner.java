@@ -1,5 +1,8 @@
 package dev.muro.storage.segment;
 
+import java.nio.file.Path;
+import dev.muro.storage.FileSync;
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -22,13 +25,19 @@ import org.slf4j.LoggerFactory;
  * Encodes each run of a load's batch as an <em>inline segment</em>, whose content lies on the heap
  * and in the record of its extent. RocksDB thus gets one key per run instead of one per row, in the
  * same atomic batch, and a later seal copies the encoded blocks into a file. A run is consecutive
- * puts in a range that has no entry yet. See journal/inline-segments.md. Not thread-safe.
+ * puts in a range that has no entry yet. A run of documents would fill the heap, and gets a small
+ * file instead. See journal/inline-segments.md. Not thread-safe.
  */
 final class RunInliner {
   private static final Logger LOG = LoggerFactory.getLogger(RunInliner.class);
 
   /** The check of a shorter run's range costs more than the memtable's insertions. */
   static final int MIN_ROW_COUNT = 32;
+
+  /** A run of documents gets a file from this size and row count on, which repay its sync. */
+  private static final int MIN_FILE_BYTES = 128 << 10;
+
+  private static final int MIN_FILE_ROW_COUNT = 8;
 
   /** With the segments that only open views still hold, the heap may take this many limits. */
   private static final int MAX_RETAINED_FACTOR = 3;
@@ -73,9 +82,9 @@ final class RunInliner {
 
   /** Returns null if {@code writes} has no run outside the ranges that {@code isBusy} accepts. */
   @Nullable Result inlineRuns(NetWrites writes, Predicate<Span> isBusy) {
-    long heapBytes = manifest.getSet().getInlineHeapBytes();
+    long heapBytes = manifest.getSet().getRunHeapBytes();
     if (loadedRanges.isEmpty()
-        || writes.getEntryCount() < MIN_ROW_COUNT
+        || writes.getEntryCount() < MIN_FILE_ROW_COUNT
         || heapBytes >= maxHeapBytes
         || heapBytes + manifest.estimateRetainedHeapBytes() >= MAX_RETAINED_FACTOR * maxHeapBytes) {
       return null;
@@ -83,12 +92,37 @@ final class RunInliner {
     RunFinder finder = new RunFinder(isBusy);
     writes.visitWrites(finder);
     finder.finishRun();
-    return finder.result.runs().isEmpty() ? null : finder.result;
+    return finder.result.runs().isEmpty() || !trySyncFiles(finder.writtenPaths)
+        ? null
+        : finder.result;
+  }
+
+  /** Makes the files durable before their records are, or else deletes them. */
+  private boolean trySyncFiles(List<Path> paths) {
+    try {
+      for (Path path : paths) {
+        FileSync.syncPath(path);
+      }
+      if (!paths.isEmpty()) {
+        FileSync.syncPath(manifest.getDirectory());
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.warn("The runs of a batch go to the memtable: {}", e.toString());
+      paths.forEach(RunInliner::deleteFile);
+      return false;
+    }
+  }
+
+  /** A restart deletes what this cannot. */
+  private static void deleteFile(Path path) {
+    var _ = path.toFile().delete();
   }
 
   private final class RunFinder implements NetWrites.Visitor {
     private final Result result = new Result(new ArrayList<>(), new ArrayList<>());
     private final Predicate<Span> isBusy;
+    private final List<Path> writtenPaths = new ArrayList<>();
     private final List<Bytes> keys = new ArrayList<>();
     private final List<Bytes> values = new ArrayList<>();
 
@@ -113,7 +147,6 @@ final class RunInliner {
                 loadedRanges, range -> range, copyBytes(data, keyOffset, valueOffset));
       }
       if (isDeletion
-          || endOffset - valueOffset >= Documents.MIN_BYTES
           || rangeIndex == loadedRanges.size()
           || compareKey(data, keyOffset, valueOffset, loadedRanges.get(rangeIndex).start()) < 0) {
         finishRun();
@@ -126,7 +159,7 @@ final class RunInliner {
     }
 
     void finishRun() {
-      if (keys.size() >= MIN_ROW_COUNT) {
+      if (keys.size() >= MIN_ROW_COUNT || needsFile()) {
         try {
           addRunIfVacant(new Span(keys.getFirst(), keys.getLast().successor()));
         } catch (IOException | StoreException e) {
@@ -138,12 +171,33 @@ final class RunInliner {
       sizeBytes = 0;
     }
 
+    private boolean needsFile() {
+      return keys.size() >= MIN_FILE_ROW_COUNT
+          && sizeBytes >= Math.max(MIN_FILE_BYTES, (long) Documents.MIN_BYTES * keys.size());
+    }
+
+    private SegmentFile writeFile(long id, SegmentFile content) throws IOException {
+      Path path = manifest.getPath(id);
+      try {
+        Files.write(path, content.getInlineContent());
+        SegmentFile file = manifest.openFile(id);
+        writtenPaths.add(path);
+        return file;
+      } catch (IOException | StoreException e) {
+        deleteFile(path);
+        throw e;
+      }
+    }
+
     private void addRunIfVacant(Span range) throws IOException {
       Span vacantRange = findVacantRange(range);
       if (vacantRange != null && !isBusy.test(vacantRange) && isEmptyInDatabase.test(vacantRange)) {
         formatUpgrade.run();
+        long id = manifest.allocateId();
+        SegmentFile content = encoder.encodeInline(keys, values);
+        SegmentFile file = needsFile() ? writeFile(id, content) : content;
         Extent extent =
-            new Extent(range, encoder.encodeInline(manifest.allocateId(), keys, values));
+            new Extent(range, new LiveSegment(id, file, /* isRun= */ true, encoder.copyKeyHashes()));
         result.runs().add(new Run(writeIndex - keys.size(), writeIndex, sizeBytes, extent));
         result.vacantRanges().add(vacantRange);
       }

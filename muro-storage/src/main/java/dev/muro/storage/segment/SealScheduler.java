@@ -156,8 +156,8 @@ public final class SealScheduler implements AutoCloseable {
     // The store notices a load only after several seconds.
     sealer.setLoadedRanges(
         isLoading ? closedRanges : closedRanges.stream().filter(r -> !isQuiet(r)).toList());
-    followsLoad |= isLoading || manifest.getSet().getInlineHeapBytes() > 0;
-    sealInlineChains();
+    followsLoad |= isLoading || manifest.getSet().getRunHeapBytes() > 0;
+    sealRunChains();
     if (!hasCompletePeriod) {
       return;
     }
@@ -173,46 +173,52 @@ public final class SealScheduler implements AutoCloseable {
     }
   }
 
-  /** Adds the inline segments of spans that are no longer closed, which must leave the heap too. */
+  /** Adds the runs of spans that are no longer closed, which must leave the heap too. */
   private List<Span> listRangesToSeal() {
     List<Span> keySpaces =
         manifest.getSet().getExtents().stream()
-            .filter(Extent::isInline)
+            .filter(Extent::isRun)
             .map(extent -> StoreKeys.getKeySpaceRange(extent.range().start()))
             .distinct()
             .toList();
     List<Span> ranges = new ArrayList<>(closedRanges);
     for (Span keySpace : keySpaces) {
       SpanSets.subtract(List.of(keySpace), SpanSets.normalize(closedRanges)).stream()
-          .filter(range -> manifest.getSet().listExtents(range).stream().anyMatch(Extent::isInline))
+          .filter(range -> manifest.getSet().listExtents(range).stream().anyMatch(Extent::isRun))
           .forEach(ranges::add);
     }
     return ranges;
   }
 
   /**
-   * Seals the chains that fill a file, and the largest others while the inline segments take over
+   * Seals the chains that fill a file, and the largest others while the runs take over
    * three quarters of their memory. Waiting that long makes the files as large as possible.
    */
-  private void sealInlineChains() {
+  private void sealRunChains() {
     SegmentSet set = manifest.getSet();
-    if (set.getInlineHeapBytes() == 0) {
+    if (set.getRunHeapBytes() == 0) {
       return;
     }
-    List<InlineChain> chains = new ArrayList<>();
+    List<RunChain> chains = new ArrayList<>();
     for (Span range : closedRanges) {
       for (Span gap : set.listGaps(range)) {
-        chains.addAll(InlineChain.findChains(gap, set.listExtents(gap)));
+        chains.addAll(RunChain.findChains(gap, set.listExtents(gap)));
       }
     }
-    chains.sort(Comparator.comparingLong(InlineChain::heapBytes).reversed());
+    chains.sort(Comparator.comparingLong(RunChain::heapBytes).reversed());
     long targetBytes = sealer.getWriter().getMaxInlineBytes() / 4 * 3;
-    for (InlineChain chain : chains) {
-      if (chain.rowCount() >= limits.maxRowCount()
-          || manifest.getSet().getInlineHeapBytes() > targetBytes) {
-        var _ = trySealPrefix(chain.range());
-      }
+    for (RunChain chain : chains) {
+      sealRange(
+          chain.range(),
+          rest -> manifest.getSet().getRunHeapBytes() > targetBytes || fillsFile(rest));
     }
+  }
+
+  private boolean fillsFile(Span range) {
+    List<Extent> runs = manifest.getSet().listExtents(range);
+    return runs.stream().mapToLong(Extent::sizeBytes).sum() >= limits.maxBytes()
+        || runs.stream().mapToLong(run -> run.segment().getFile().getRowCount()).sum()
+            >= limits.maxRowCount();
   }
 
   /**

@@ -43,6 +43,7 @@ final class SegmentBlock implements AutoCloseable {
   private int keyColumnCount;
   private int columnCount;
   private int heapOffset;
+  private long documentBaseAddress;
 
   private SegmentBlock() {}
 
@@ -56,6 +57,7 @@ final class SegmentBlock implements AutoCloseable {
     mayBlock = allowsBlocking;
     rowCount = 0;
     long address = source.getIndex().getBlockAddress(blockIndex);
+    documentBaseAddress = PageWriter.createAddress(source.getIndex().getStartOffset(blockIndex), 0);
     int capacity = PageWriter.getContentLength(address) + PackedLongs.PADDING_BYTES;
     page = page.length < capacity ? new byte[capacity + capacity / 4] : page;
     source.readPage(address, page, mayBlock);
@@ -281,7 +283,7 @@ final class SegmentBlock implements AutoCloseable {
     for (int column = keyColumnCount; column < columnCount; column++) {
       for (int row = hasDocuments(column) ? 0 : rowCount; row < rowCount; row++) {
         if (tags[column].get(row) == CellTag.DOCUMENT) {
-          visitor.accept(numbers[column].get(row));
+          visitor.accept(documentBaseAddress + numbers[column].get(row));
         }
       }
     }
@@ -301,7 +303,7 @@ final class SegmentBlock implements AutoCloseable {
         int length = field.readVarInt();
         writer.writeRaw(page, field.position(), length);
       }
-      case CellTag.DOCUMENT -> writer.writeRaw(requireNonNull(file).readDocument(number, mayBlock));
+      case CellTag.DOCUMENT -> writer.writeRaw(requireNonNull(file).readDocument(documentBaseAddress + number, mayBlock));
       default -> CellTag.writeCell(writer, tag, number);
     }
   }

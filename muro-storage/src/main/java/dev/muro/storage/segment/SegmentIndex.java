@@ -70,9 +70,8 @@ final class SegmentIndex {
       keyOffsets[index] = joinedKeys.writeRaw(reader.readBytes()).size();
     }
     keys = joinedKeys.toBytes().unwrap();
-    newestTimestamp = reader.hasRemaining() ? reader.readLong() : Long.MAX_VALUE;
-    identity =
-        reader.hasRemaining() ? new UUID(reader.readLong(), reader.readLong()) : UUID.randomUUID();
+    newestTimestamp = reader.readLong();
+    identity = new UUID(reader.readLong(), reader.readLong());
   }
 
   /** Returns an index whose only block covers {@code range}, and must not be read. */
@@ -154,7 +153,12 @@ final class SegmentIndex {
 
   /** Returns the bytes of the blocks and documents that precede the block of {@code key}. */
   long estimateBytesBelow(Bytes key) {
-    int blockCount = compareFirstKey(getBlockCount(), key) <= 0 ? getBlockCount() : findBlock(key);
-    return blockCount == 0 ? 0 : PageWriter.getEndOffset(blockAddresses[blockCount - 1]);
+    return getStartOffset(
+        compareFirstKey(getBlockCount(), key) <= 0 ? getBlockCount() : findBlock(key));
+  }
+
+  /** Returns where the documents of a block begin, which precede its page. */
+  int getStartOffset(int blockIndex) {
+    return blockIndex == 0 ? 0 : PageWriter.getEndOffset(blockAddresses[blockIndex - 1]);
   }
 }

@@ -47,7 +47,7 @@ public final class SegmentManifest implements AutoCloseable {
 
   /**
    * Followed by the start of the extent. The value is its end, the segment's identifier and
-   * checksum, and the content of an inline segment.
+   * checksum, and for a run its inline content, which is empty if it has a file.
    */
   private static final Bytes RECORD_PREFIX = Bytes.ofUtf8("\0segment/");
 
@@ -66,13 +66,13 @@ public final class SegmentManifest implements AutoCloseable {
   /** The {@link OverlayWriter} removes a key space before RocksDB gets an entry in it. */
   private volatile EmptyKeySpaces emptyKeySpaces = EmptyKeySpaces.NONE;
 
-  /** A replaced set with inline segments, and {@link #removedInlineBytes} just before that. */
-  private record RetiredSet(SegmentSet set, long removedInlineBytes) {}
+  /** A replaced set with inline segments, and {@link #removedRunBytes} just before that. */
+  private record RetiredSet(SegmentSet set, long removedRunBytes) {}
 
   /** Those that may be in use. Confined to the caller of {@link #applyChange}, like the next. */
   private final List<RetiredSet> retiredSets = new ArrayList<>();
 
-  private long removedInlineBytes;
+  private long removedRunBytes;
 
   /** Creates a manifest that is empty until {@link #loadExtents}. */
   public SegmentManifest(Path directory, SegmentFile.FailureTranslator failures) {
@@ -93,15 +93,7 @@ public final class SegmentManifest implements AutoCloseable {
         long segmentId = value.readVarLong();
         int checksum = value.readInt();
         LiveSegment segment =
-            segments.computeIfAbsent(
-                segmentId,
-                id ->
-                    new LiveSegment(
-                        id,
-                        value.hasRemaining()
-                            ? new SegmentFile(value.readBytes().unwrap(), failures)
-                            : SegmentFile.openDespiteDamage(getPath(id), failures),
-                        null));
+            segments.computeIfAbsent(segmentId, id -> loadSegment(id, value));
         if (!segment.getFile().hasDamagedIndex()
             && segment.getFile().getIndex().getContentChecksum() != checksum) {
           throw new CorruptDataException(
@@ -171,8 +163,24 @@ public final class SegmentManifest implements AutoCloseable {
     return openSegment(id);
   }
 
+  private LiveSegment loadSegment(long id, BytesReader recordEnd) {
+    boolean isRun = recordEnd.hasRemaining();
+    Bytes content = isRun ? recordEnd.readBytes() : Bytes.EMPTY;
+    return new LiveSegment(
+        id,
+        content.isEmpty()
+            ? SegmentFile.openDespiteDamage(getPath(id), failures)
+            : new SegmentFile(content.unwrap(), failures),
+        isRun,
+        null);
+  }
+
+  SegmentFile openFile(long id) {
+    return new SegmentFile(getPath(id), failures);
+  }
+
   LiveSegment openSegment(long id) {
-    return new LiveSegment(id, new SegmentFile(getPath(id), failures), null);
+    return new LiveSegment(id, openFile(id), /* isRun= */ false, null);
   }
 
   /** Returns the current set, whose files the caller may read only after acquiring it. */
@@ -241,7 +249,7 @@ public final class SegmentManifest implements AutoCloseable {
   /** Returns the parts of {@code range} in which RocksDB may have entries. */
   public List<Span> listUnsealedRanges(Span range) {
     List<Span> sealed =
-        current.listFileExtents(range).stream()
+        current.listSealedExtents(range).stream()
             .filter(extent -> extent.segment().getOverlayWriteCount() == 0)
             .map(Extent::range)
             .toList();
@@ -267,7 +275,7 @@ public final class SegmentManifest implements AutoCloseable {
     change.added().forEach(e -> records.addWrite(encodeRecordKey(e), encodeRecordValue(e)));
     NetWrites batch = records.concatWrites(batchPlanner.apply(next));
     publishSet(next);
-    removedInlineBytes += SegmentSet.sumInlineHeapBytes(change.removed());
+    removedRunBytes += SegmentSet.sumRunHeapBytes(change.removed());
     VarHandle.fullFence();
     writer.accept(batch);
     publishSet(next.copyAsSettled());
@@ -283,8 +291,8 @@ public final class SegmentManifest implements AutoCloseable {
     SegmentSet previous = current;
     current = next;
     previous.release();
-    if (previous.getInlineHeapBytes() > 0) {
-      retiredSets.add(new RetiredSet(previous, removedInlineBytes));
+    if (previous.getRunHeapBytes() > 0) {
+      retiredSets.add(new RetiredSet(previous, removedRunBytes));
     }
     pruneRetiredSets();
   }
@@ -306,8 +314,8 @@ public final class SegmentManifest implements AutoCloseable {
     for (RetiredSet retired : retiredSets) {
       heapBytes +=
           Math.min(
-              retired.set().getInlineHeapBytes(),
-              removedInlineBytes - retired.removedInlineBytes());
+              retired.set().getRunHeapBytes(),
+              removedRunBytes - retired.removedRunBytes());
     }
     return heapBytes;
   }
@@ -323,8 +331,10 @@ public final class SegmentManifest implements AutoCloseable {
             .writeBytes(extent.range().end())
             .writeVarLong(extent.segment().getId())
             .writeInt(file.getIndex().getContentChecksum());
-    return (file.isInline() ? value.writeBytes(Bytes.wrap(file.getInlineContent())) : value)
-        .toBytes();
+    if (extent.isRun()) {
+      value.writeBytes(file.isInline() ? Bytes.wrap(file.getInlineContent()) : Bytes.EMPTY);
+    }
+    return value.toBytes();
   }
 
   /** Deletes the files that neither an extent nor a view needs, after {@code flush}. Blocking. */

@@ -1,5 +1,6 @@
 package dev.muro.storage.segment;
 
+import java.util.function.Predicate;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -28,20 +29,24 @@ final class SegmentSet {
   /** Those of {@link #extents} that are not inline. */
   private final List<Extent> fileExtents;
 
-  private final long inlineHeapBytes;
+  /** Those that are no runs. They are all files. */
+  private final List<Extent> sealedExtents;
+
+  private final long runHeapBytes;
   private final boolean isTransient;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Creates an empty set that the caller holds. */
   SegmentSet() {
-    this(List.of(), List.of(), 0, false);
+    this(List.of(), List.of(), List.of(), 0, false);
   }
 
   private SegmentSet(
-      List<Extent> extents, List<Extent> fileExtents, long inlineHeapBytes, boolean isTransient) {
+      List<Extent> extents, List<Extent> fileExtents, List<Extent> sealedExtents, long runHeapBytes, boolean isTransient) {
     this.extents = extents;
     this.fileExtents = fileExtents;
-    this.inlineHeapBytes = inlineHeapBytes;
+    this.sealedExtents = sealedExtents;
+    this.runHeapBytes = runHeapBytes;
     this.isTransient = isTransient;
     fileExtents.forEach(extent -> extent.segment().acquire());
   }
@@ -67,27 +72,26 @@ final class SegmentSet {
   /** Returns a {@link #isTransient transient} set that the caller holds. */
   SegmentSet applyChange(Change change) {
     return new SegmentSet(
-        mergeExtents(extents, change.removed(), change.added()),
-        mergeExtents(fileExtents, selectFiles(change.removed()), selectFiles(change.added())),
-        inlineHeapBytes + sumInlineHeapBytes(change.added()) - sumInlineHeapBytes(change.removed()),
+        mergeExtents(extents, change, _ -> true),
+        mergeExtents(fileExtents, change, extent -> !extent.isInline()),
+        mergeExtents(sealedExtents, change, extent -> !extent.isRun()),
+        runHeapBytes + sumRunHeapBytes(change.added()) - sumRunHeapBytes(change.removed()),
         true);
   }
 
   /** Returns the same extents as a set that is not transient, and that the caller holds. */
   SegmentSet copyAsSettled() {
-    return new SegmentSet(extents, fileExtents, inlineHeapBytes, false);
+    return new SegmentSet(extents, fileExtents, sealedExtents, runHeapBytes, false);
   }
 
-  private static List<Extent> selectFiles(List<Extent> extents) {
-    return extents.stream().filter(extent -> !extent.isInline()).toList();
-  }
-
-  static long sumInlineHeapBytes(List<Extent> extents) {
-    return extents.stream().mapToLong(extent -> extent.segment().getInlineHeapBytes()).sum();
+  static long sumRunHeapBytes(List<Extent> extents) {
+    return extents.stream().mapToLong(extent -> extent.segment().getRunHeapBytes()).sum();
   }
 
   private static List<Extent> mergeExtents(
-      List<Extent> extents, List<Extent> removed, List<Extent> added) {
+      List<Extent> extents, Change change, Predicate<Extent> isMember) {
+    List<Extent> removed = change.removed().stream().filter(isMember).toList();
+    List<Extent> added = change.added().stream().filter(isMember).toList();
     return spliceExtents(spliceExtents(extents, removed, false), added, true);
   }
 
@@ -139,8 +143,8 @@ final class SegmentSet {
     return fileExtents;
   }
 
-  long getInlineHeapBytes() {
-    return inlineHeapBytes;
+  long getRunHeapBytes() {
+    return runHeapBytes;
   }
 
   @Nullable Extent findExtent(Bytes key) {
@@ -155,15 +159,15 @@ final class SegmentSet {
     return selectOverlapping(extents, range);
   }
 
-  /** Like {@link #listExtents}, without the inline ones. */
-  List<Extent> listFileExtents(Span range) {
-    return selectOverlapping(fileExtents, range);
+  /** Like {@link #listExtents}, without the runs. */
+  List<Extent> listSealedExtents(Span range) {
+    return selectOverlapping(sealedExtents, range);
   }
 
-  /** Returns the parts of {@code range} outside the extents of files. */
+  /** Returns the parts of {@code range} outside all extents but those of runs. */
   List<Span> listGaps(Span range) {
     return SpanSets.subtract(
-        List.of(range), listFileExtents(range).stream().map(Extent::range).toList());
+        List.of(range), listSealedExtents(range).stream().map(Extent::range).toList());
   }
 
   private static List<Extent> selectOverlapping(List<Extent> extents, Span range) {

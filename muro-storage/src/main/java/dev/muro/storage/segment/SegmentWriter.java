@@ -1,5 +1,7 @@
 package dev.muro.storage.segment;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -26,6 +28,9 @@ public final class SegmentWriter implements AutoCloseable {
 
   /** A seal encodes the rows of a shorter inline segment again, together with the next ones. */
   private static final int MIN_COPIED_ROW_COUNT = BlockBuilder.MAX_ROW_COUNT * 3 / 8;
+
+  /** Unless it has this size, as a few documents have. */
+  private static final int MIN_COPIED_BYTES = 16 << 10;
 
   /** Null when writing a file. */
   private final @Nullable ByteArrayOutputStream inlineContent;
@@ -60,8 +65,8 @@ public final class SegmentWriter implements AutoCloseable {
     return new SegmentWriter(new PageWriter(content), content);
   }
 
-  /** Encodes and verifies an inline segment of the ascending {@code keys}, without documents. */
-  LiveSegment encodeInline(long id, List<Bytes> keys, List<Bytes> values) throws IOException {
+  /** Encodes and verifies a segment of the ascending {@code keys}, in memory. */
+  SegmentFile encodeInline(List<Bytes> keys, List<Bytes> values) throws IOException {
     requireNonNull(inlineContent).reset();
     pages.resetOffset();
     keyHashes.clear();
@@ -81,10 +86,17 @@ public final class SegmentWriter implements AutoCloseable {
       }
     }
     finishFile();
+    documents.close();
     SegmentFile segment = new SegmentFile(inlineContent.toByteArray(), StoreException::new);
     var _ = segment.tryVerifyContent(() -> true);
-    return new LiveSegment(
-        id, segment, keys.size() < MIN_COPIED_ROW_COUNT ? null : keyHashes.toIntArray());
+    return segment;
+  }
+
+  /** Returns what {@link #copyBlocks} needs of the last segment, or null if it is too short. */
+  int @Nullable [] copyKeyHashes() {
+    return getRowCount() < MIN_COPIED_ROW_COUNT && getSizeBytes() < MIN_COPIED_BYTES
+        ? null
+        : keyHashes.toIntArray();
   }
 
   /**
@@ -139,6 +151,7 @@ public final class SegmentWriter implements AutoCloseable {
     entryBytes += key.length() + value.length();
     if (block.getRowCount() == 0) {
       index.startBlock(key);
+      documents.startBlock();
     }
     block.addEntry(key, value);
     bounds.addKey(key);
@@ -160,20 +173,29 @@ public final class SegmentWriter implements AutoCloseable {
     Invariants.check(lastKey == null || lastKey.compareTo(key) < 0, "keys must ascend");
   }
 
-  /** Appends the blocks of an inline {@code segment} that has its key hashes, as they are. */
+  /** Appends the blocks and documents of a {@code segment} that has its key hashes, as they are. */
   void copyBlocks(LiveSegment segment) throws IOException {
     SegmentIndex source = segment.getFile().getIndex();
     checkAscending(source.getFirstKey(0));
     if (block.getRowCount() > 0) {
       writeBlock();
     }
-    for (int blockIndex = 0; blockIndex < source.getBlockCount(); blockIndex++) {
-      long address = source.getBlockAddress(blockIndex);
-      page.clear();
-      page.writeRaw(
-          segment.getFile().readPage(address, true), 0, PageWriter.getContentLength(address));
-      index.startBlock(source.getFirstKey(blockIndex));
-      index.finishBlock(pages.writePage(page));
+    try (SegmentBlock sourceBlock = SegmentBlock.acquire()) {
+      for (int blockIndex = 0; blockIndex < source.getBlockCount(); blockIndex++) {
+        long address = source.getBlockAddress(blockIndex);
+        int shift = pages.getSizeBytes() - source.getStartOffset(blockIndex);
+        if (PageWriter.getOffset(address) > source.getStartOffset(blockIndex)) {
+          LongList documentAddresses = new LongArrayList();
+          sourceBlock.load(segment.getFile(), blockIndex, true);
+          sourceBlock.visitDocuments(documentAddresses::add);
+          documentAddresses.sort(null);
+          for (int position = 0; position < documentAddresses.size(); position++) {
+            copyPage(segment.getFile(), documentAddresses.getLong(position), shift);
+          }
+        }
+        index.startBlock(source.getFirstKey(blockIndex));
+        index.finishBlock(copyPage(segment.getFile(), address, shift));
+      }
     }
     Bytes endKey = source.getFirstKey(source.getBlockCount());
     lastKey = endKey.slice(0, endKey.length() - 1);
@@ -181,6 +203,16 @@ public final class SegmentWriter implements AutoCloseable {
     keyHashes.addElements(keyHashes.size(), requireNonNull(segment.getKeyHashes()));
     contentChecksum += source.getContentChecksum();
     newestTimestamp = Math.max(newestTimestamp, source.getNewestTimestamp());
+  }
+
+  /** Appends a page of {@code source}, which must move by {@code shift}, and returns its address. */
+  private long copyPage(SegmentFile source, long address, int shift) throws IOException {
+    Invariants.check(
+        pages.getSizeBytes() == PageWriter.getOffset(address) + shift,
+        "the pages of a block must be adjacent");
+    page.clear();
+    page.writeRaw(source.readPage(address, true), 0, PageWriter.getContentLength(address));
+    return pages.writePage(page);
   }
 
   public int getRowCount() {

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -44,6 +45,7 @@ final class InlineSegmentTest {
   @TempDir Path directory;
   private RocksStore store;
   private SealScheduler scheduler;
+  private int documentBytes;
 
   @BeforeEach
   void openStore() {
@@ -80,6 +82,34 @@ final class InlineSegmentTest {
       assertThat(countDatabaseRows()).isLessThanOrEqualTo(20 * KEY_SPACE_COUNT * RUN_ROW_COUNT);
     }
     assertThat(store.getSegmentBytes()).isPositive();
+    checkContentAfterCrash();
+    runQuietPasses();
+    assertThat(countDatabaseRows()).isZero();
+    checkFilesHoldAllRows();
+  }
+
+  @Test
+  void documentsReachFilesWithoutRowsInRocksDb() throws Exception {
+    loadCommit(20);
+    runQuietPasses();
+    documentBytes = 2000;
+    store
+        .createSealer()
+        .setLoadedRanges(closedSpans.stream().map(VersionCodec::getNewestRange).toList());
+    for (int commitIndex = 22; commitIndex < 80; commitIndex++) {
+      loadCommit(commitIndex ^ 1);
+      scheduler.runPass();
+    }
+    assertThat(countDatabaseRows()).isZero();
+    assertThat(store.getSegments().getManifest().mapFiles().values())
+        .anyMatch(file -> file.getSizeBytes() >= SegmentLimits.DEFAULT.maxBytes());
+    checkContentAfterCrash();
+    runQuietPasses();
+    checkFilesHoldAllRows();
+    assertThat(store.getSegments().getManifest().mapFiles()).hasSizeLessThan(10);
+  }
+
+  private void checkContentAfterCrash() throws Exception {
     store.flush();
     Path image = directory.resolve("image");
     synchronized (store.getCompactor()) {
@@ -88,9 +118,6 @@ final class InlineSegmentTest {
     try (RocksStore restarted = RocksStore.open(image)) {
       checkContent(restarted);
     }
-    runQuietPasses();
-    assertThat(countDatabaseRows()).isZero();
-    checkFilesHoldAllRows();
   }
 
   @Test
@@ -133,7 +160,11 @@ final class InlineSegmentTest {
       for (long row = 0; row < RUN_ROW_COUNT; row++) {
         long id = (long) commitIndex * RUN_ROW_COUNT + row;
         Bytes key = Bytes.of(0, 0, 1, keySpace).concat(KeyCodec.encode(id));
-        Object[] values = {id, id * 0x9E3779B97F4A7C15L, id * id, "memo " + id % 3};
+        byte[] document = new byte[id % 9 == 0 ? 0 : documentBytes];
+        new SplittableRandom(id).nextBytes(document);
+        Object[] values = {
+          id, id * 0x9E3779B97F4A7C15L, id * id, "memo " + id % 3, Bytes.wrap(document)
+        };
         Mvcc.insert(batch, key, 1 + commitIndex, RowCodec.encode(values));
       }
     }

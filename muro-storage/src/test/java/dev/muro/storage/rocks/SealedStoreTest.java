@@ -171,8 +171,10 @@ final class SealedStoreTest {
         batch.deleteRange(range);
         expected.subMap(range.start(), range.end()).clear();
       }
+      // A run of documents gets a file.
+      Bytes padding = Bytes.wrap(new byte[!run.isEmpty() && random.nextInt(4) == 0 ? 1500 : 0]);
       for (Bytes key : run) {
-        expected.put(key, generator.createVersion());
+        expected.put(key, generator.createVersion().concat(padding));
         batch.put(key, expected.get(key));
       }
       for (int index = 0; index < writeCount; index++) {

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A range of consecutive inline segments that a load has passed, and that one file can replace.
+ * A range of consecutive runs that a load has passed, and that one file can replace.
  *
  * @param heapBytes the memory that a seal of the range frees
  */
-record InlineChain(Span range, long heapBytes, long rowCount) {
+record RunChain(Span range, long heapBytes) {
   /**
    * Parallel connections commit out of key order, so runs may still arrive between the newest
    * segments of a range: this many, or a {@link #RECENT_DIVISOR}th of all.
@@ -18,10 +18,10 @@ record InlineChain(Span range, long heapBytes, long rowCount) {
 
   private static final int RECENT_DIVISOR = 8;
 
-  /** Returns the chains of {@code gap}, whose ascending {@code extents} are all inline. */
-  static List<InlineChain> findChains(Span gap, List<Extent> extents) {
+  /** Returns the chains of {@code gap}, whose ascending {@code extents} are all runs. */
+  static List<RunChain> findChains(Span gap, List<Extent> extents) {
     int recentCount = Math.max(MIN_RECENT_COUNT, extents.size() / RECENT_DIVISOR);
-    List<InlineChain> chains = new ArrayList<>();
+    List<RunChain> chains = new ArrayList<>();
     if (extents.size() <= recentCount) {
       return chains;
     }
@@ -36,10 +36,9 @@ record InlineChain(Span range, long heapBytes, long rowCount) {
                   start == 0 ? gap.start() : members.getFirst().range().start(),
                   end == extents.size() ? gap.end() : extents.get(end).range().start());
           chains.add(
-              new InlineChain(
+              new RunChain(
                   range,
-                  SegmentSet.sumInlineHeapBytes(members),
-                  members.stream().mapToLong(e -> e.segment().getFile().getRowCount()).sum()));
+                  SegmentSet.sumRunHeapBytes(members)));
         }
         start = end + 1;
       }
