@@ -60,6 +60,7 @@ In the later ones, the scan takes 38%, of which building the keys is a third, an
 Sealing another table's slice of 2 million rows beside those tellers took about 5 s. Their p99 was 3.7 to 4.6 ms for reads and 5.6 to 6.2 ms for transfers, as in the 30 s before.
 
 A second site then got its copies over a link of 400 Mbit/s. The group of the 12.2 million sealed rows, 313 MB, took 7.1 s, which is 88% of the link. Just before, the group of the unsealed tables, 92 MB, got 28%.
+With 20 million postings, those two groups got 87% and 19%, and the whole repair 42% of 14.6 s. The first transfer pays for the pacer's slow start, and each waits up to 2 s for the allocator's round.
 A restore of the backup that shared its files gave the same count and sum.
 
 ## What went wrong

@@ -57,7 +57,8 @@ The rest of the gain needed [loads without those entries](whole-slices.md), whic
 
 The region takes 640 MB in 217 files, or 13 bytes a posting, and the node's directory peaked at 1.4 GB.
 Its profile has sessions at 41%, the store's writer at 20%, the node loop at 15%, the collector at 11%, the sealer at 4% and RocksDB's threads at 2%.
-A follower does about a third of that, so **three copies need about 14 µs (computed), and miss the target of 10.** The writer spends 1.1 µs on encoding and verifying.
+A follower does about a third of that, so **three copies need about 14 µs (computed), and miss the target of 10.** The writer spent 1.0 µs on encoding and verifying.
+Repeating the cells that a row shares with its predecessor, instead of parsing them again, made that 0.7 µs.
 
 **Three bytes written per byte stored are out of reach for narrow rows.** The log alone writes a row's 75 bytes, six times what its segment keeps. That would need a compressed log.
 

@@ -1,6 +1,5 @@
 package dev.muro.schema.rewrite;
 
-import dev.muro.common.resource.ResourceControls;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -15,6 +14,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.BackgroundClass;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.jobs.JobError;
 import dev.muro.jobs.SpanPass;
 import dev.muro.jobs.SpanPass.Step;

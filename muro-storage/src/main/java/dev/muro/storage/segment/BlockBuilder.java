@@ -37,6 +37,9 @@ final class BlockBuilder {
   private static final class Column {
     final long[] tags = new long[MAX_ROW_COUNT];
     final long[] numbers = new long[MAX_ROW_COUNT];
+
+    /** For a key column, where its field ends in the previous key. */
+    int end;
   }
 
   private final Documents.Writer documents;
@@ -47,6 +50,7 @@ final class BlockBuilder {
   private final BytesWriter renderedCell = new BytesWriter();
   private final PackedLongsWriter packer = new PackedLongsWriter();
   private final int[] valueEnds = new int[MAX_VALUE_COUNT];
+  private Bytes previousKey = Bytes.EMPTY;
   private int keyColumnCount;
   private int valueColumnCount;
   private int rowCount;
@@ -68,13 +72,30 @@ final class BlockBuilder {
         || rowCount * (keyColumnCount + valueColumnCount) >= MAX_CELL_COUNT;
   }
 
-  void addEntry(Bytes key, Bytes value) throws IOException {
+  /** Appends an entry, and extends {@code bounds} by the fields of its key. */
+  void addEntry(Bytes key, Bytes value, KeyBounds bounds) throws IOException {
     int keyFieldCount = 0;
-    for (int start = 0; start < key.length(); keyFieldCount++) {
-      int end = KeyBounds.findFieldEnd(key, start, keyFieldCount);
-      addKeyField(getColumn(keyColumns, keyFieldCount), key, start, end);
-      start = end;
+    int start = 0;
+    // The last field of a key may be malformed, and then ends only because the key does.
+    int sharedLength =
+        rowCount == 0
+            ? 0
+            : Math.min(
+                Arrays.mismatch(key.unwrap(), previousKey.unwrap()), previousKey.length() - 1);
+    for (;
+        start < sharedLength && keyColumns.get(keyFieldCount).end <= sharedLength;
+        keyFieldCount++) {
+      repeatCell(keyColumns.get(keyFieldCount));
+      start = keyColumns.get(keyFieldCount).end;
     }
+    for (; start < key.length(); keyFieldCount++) {
+      Column column = getColumn(keyColumns, keyFieldCount);
+      column.end = KeyBounds.findFieldEnd(key, start, keyFieldCount);
+      addKeyField(column, key, start, column.end);
+      bounds.addField(keyFieldCount, key, start, column.end);
+      start = column.end;
+    }
+    previousKey = key;
     keyColumnCount = Math.max(keyColumnCount, keyFieldCount);
     valueColumnCount = Math.max(valueColumnCount, addValue(value));
     rowCount++;
@@ -224,11 +245,18 @@ final class BlockBuilder {
           default -> 0;
         };
     long scale = kind == CellTag.ROW_NUMERIC ? reader.readSignedVarLong() : 0;
-    return kind != CellTag.INLINE
-        && scale >= 0
-        && scale <= MAX_SCALE
-        && trySetNumber(
-            column, CellTag.create(kind, typeTag, (int) scale), number, value, start, end);
+    if (kind == CellTag.INLINE || scale < 0 || scale > MAX_SCALE) {
+      return false;
+    }
+    int tag = CellTag.create(kind, typeTag, (int) scale);
+    // A fixed width has one encoding, as has a varint that neither ends in 0 nor overflows.
+    if (kind == CellTag.ROW_CONSTANT
+        || kind == CellTag.ROW_LONG
+        || (kind == CellTag.ROW_VARINT && end - start <= 10 && value.get(end - 1) != 0)) {
+      setCell(column, tag, number);
+      return true;
+    }
+    return trySetNumber(column, tag, number, value, start, end);
   }
 
   private boolean trySetNumber(
@@ -254,6 +282,12 @@ final class BlockBuilder {
   }
 
   private void setInline(Column column, Bytes source, int start, int end) {
+    if (rowCount > 0
+        && column.tags[rowCount - 1] == CellTag.INLINE
+        && isInHeap((int) column.numbers[rowCount - 1], source, start, end)) {
+      repeatCell(column);
+      return;
+    }
     Bytes field = source.slice(start, end);
     int offset = heapOffsets.getInt(field);
     if (offset < 0) {
@@ -262,6 +296,19 @@ final class BlockBuilder {
       heap.writeVarInt(field.length()).writeRaw(field.unwrap(), 0, field.length());
     }
     setCell(column, CellTag.INLINE, offset);
+  }
+
+  /** Returns true only if the heap has that part of {@code source} at {@code offset}. */
+  private boolean isInHeap(int offset, Bytes source, int start, int end) {
+    byte[] content = heap.getBuffer();
+    // The length of a field under 128 bytes is one byte.
+    return content[offset] == end - start
+        && Arrays.equals(
+            content, offset + 1, offset + 1 + end - start, source.unwrap(), start, end);
+  }
+
+  private void repeatCell(Column column) {
+    setCell(column, (int) column.tags[rowCount - 1], column.numbers[rowCount - 1]);
   }
 
   private void setCell(Column column, int tag, long number) {

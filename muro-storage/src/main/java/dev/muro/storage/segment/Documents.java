@@ -1,13 +1,13 @@
 package dev.muro.storage.segment;
 
-import java.lang.ref.Cleaner;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Invariants;
 import java.io.IOException;
+import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +58,8 @@ final class Documents {
     }
 
     /**
-     * Returns the number of the cell: the {@link PageWriter#writePage address} of the page, from the
-     * block's first document on. So a block and its documents can be copied to another offset.
+     * Returns the number of the cell: the {@link PageWriter#writePage address} of the page, from
+     * the block's first document on. So a block and its documents can be copied to another offset.
      */
     long writeDocument(byte[] source, int start, int end) throws IOException {
       int length = end - start;

@@ -45,14 +45,6 @@ final class KeyBounds {
     }
   }
 
-  void addKey(Bytes key) {
-    for (int index = 0, start = 0; start < key.length(); index++) {
-      int end = findFieldEnd(key, start, index);
-      addField(index, key, start, end);
-      start = end;
-    }
-  }
-
   void addBounds(KeyBounds other) {
     for (int index = 0; index < other.minimums.size(); index++) {
       for (Bytes field : List.of(other.minimums.get(index), other.maximums.get(index))) {
@@ -61,7 +53,8 @@ final class KeyBounds {
     }
   }
 
-  private void addField(int index, Bytes key, int start, int end) {
+  /** Adds field {@code index} of a key, after its earlier fields or those of a key like it. */
+  void addField(int index, Bytes key, int start, int end) {
     if (index == minimums.size()) {
       minimums.add(key.slice(start, end));
       maximums.add(minimums.getLast());

@@ -59,7 +59,9 @@ final class LiveSegment {
   /** Returns 0 unless it is a run. */
   long getRunHeapBytes() {
     long contentBytes = file.isInline() ? file.getSizeBytes() : 0;
-    return isRun ? RUN_OVERHEAD_BYTES + contentBytes + (long) Integer.BYTES * file.getRowCount() : 0;
+    return isRun
+        ? RUN_OVERHEAD_BYTES + contentBytes + (long) Integer.BYTES * file.getRowCount()
+        : 0;
   }
 
   /** Records that RocksDB has or will have an entry of {@code key}. */

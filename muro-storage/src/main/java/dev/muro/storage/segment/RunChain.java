@@ -35,10 +35,7 @@ record RunChain(Span range, long heapBytes) {
               new Span(
                   start == 0 ? gap.start() : members.getFirst().range().start(),
                   end == extents.size() ? gap.end() : extents.get(end).range().start());
-          chains.add(
-              new RunChain(
-                  range,
-                  SegmentSet.sumRunHeapBytes(members)));
+          chains.add(new RunChain(range, SegmentSet.sumRunHeapBytes(members)));
         }
         start = end + 1;
       }

@@ -1,18 +1,18 @@
 package dev.muro.storage.segment;
 
-import java.nio.file.Path;
-import dev.muro.storage.FileSync;
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.storage.Direction;
+import dev.muro.storage.FileSync;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.buffer.NetWrites;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -197,7 +197,8 @@ final class RunInliner {
         SegmentFile content = encoder.encodeInline(keys, values);
         SegmentFile file = needsFile() ? writeFile(id, content) : content;
         Extent extent =
-            new Extent(range, new LiveSegment(id, file, /* isRun= */ true, encoder.copyKeyHashes()));
+            new Extent(
+                range, new LiveSegment(id, file, /* isRun= */ true, encoder.copyKeyHashes()));
         result.runs().add(new Run(writeIndex - keys.size(), writeIndex, sizeBytes, extent));
         result.vacantRanges().add(vacantRange);
       }

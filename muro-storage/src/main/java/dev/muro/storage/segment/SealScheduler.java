@@ -191,8 +191,8 @@ public final class SealScheduler implements AutoCloseable {
   }
 
   /**
-   * Seals the chains that fill a file, and the largest others while the runs take over
-   * three quarters of their memory. Waiting that long makes the files as large as possible.
+   * Seals the chains that fill a file, and the largest others while the runs take over three
+   * quarters of their memory. Waiting that long makes the files as large as possible.
    */
   private void sealRunChains() {
     SegmentSet set = manifest.getSet();

@@ -303,7 +303,9 @@ final class SegmentBlock implements AutoCloseable {
         int length = field.readVarInt();
         writer.writeRaw(page, field.position(), length);
       }
-      case CellTag.DOCUMENT -> writer.writeRaw(requireNonNull(file).readDocument(documentBaseAddress + number, mayBlock));
+      case CellTag.DOCUMENT ->
+          writer.writeRaw(
+              requireNonNull(file).readDocument(documentBaseAddress + number, mayBlock));
       default -> CellTag.writeCell(writer, tag, number);
     }
   }

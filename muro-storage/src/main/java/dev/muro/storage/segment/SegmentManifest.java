@@ -92,8 +92,7 @@ public final class SegmentManifest implements AutoCloseable {
         Span range = new Span(key.slice(RECORD_PREFIX.length(), key.length()), value.readBytes());
         long segmentId = value.readVarLong();
         int checksum = value.readInt();
-        LiveSegment segment =
-            segments.computeIfAbsent(segmentId, id -> loadSegment(id, value));
+        LiveSegment segment = segments.computeIfAbsent(segmentId, id -> loadSegment(id, value));
         if (!segment.getFile().hasDamagedIndex()
             && segment.getFile().getIndex().getContentChecksum() != checksum) {
           throw new CorruptDataException(
@@ -313,9 +312,7 @@ public final class SegmentManifest implements AutoCloseable {
     long heapBytes = 0;
     for (RetiredSet retired : retiredSets) {
       heapBytes +=
-          Math.min(
-              retired.set().getRunHeapBytes(),
-              removedRunBytes - retired.removedRunBytes());
+          Math.min(retired.set().getRunHeapBytes(), removedRunBytes - retired.removedRunBytes());
     }
     return heapBytes;
   }

@@ -1,6 +1,5 @@
 package dev.muro.storage.segment;
 
-import java.util.function.Predicate;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The extents of a store at one time. Its files exist until its last user has released it. */
@@ -42,7 +42,11 @@ final class SegmentSet {
   }
 
   private SegmentSet(
-      List<Extent> extents, List<Extent> fileExtents, List<Extent> sealedExtents, long runHeapBytes, boolean isTransient) {
+      List<Extent> extents,
+      List<Extent> fileExtents,
+      List<Extent> sealedExtents,
+      long runHeapBytes,
+      boolean isTransient) {
     this.extents = extents;
     this.fileExtents = fileExtents;
     this.sealedExtents = sealedExtents;

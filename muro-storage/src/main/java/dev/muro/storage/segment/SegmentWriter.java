@@ -1,7 +1,5 @@
 package dev.muro.storage.segment;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -13,6 +11,8 @@ import dev.muro.storage.mvcc.VersionCodec;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -153,8 +153,7 @@ public final class SegmentWriter implements AutoCloseable {
       index.startBlock(key);
       documents.startBlock();
     }
-    block.addEntry(key, value);
-    bounds.addKey(key);
+    block.addEntry(key, value, bounds);
     int keyHash = FilterPages.computeHash(key);
     keyHashes.add(keyHash);
     contentChecksum += computeEntryChecksum(keyHash, value);
@@ -205,7 +204,9 @@ public final class SegmentWriter implements AutoCloseable {
     newestTimestamp = Math.max(newestTimestamp, source.getNewestTimestamp());
   }
 
-  /** Appends a page of {@code source}, which must move by {@code shift}, and returns its address. */
+  /**
+   * Appends a page of {@code source}, which must move by {@code shift}, and returns its address.
+   */
   private long copyPage(SegmentFile source, long address, int shift) throws IOException {
     Invariants.check(
         pages.getSizeBytes() == PageWriter.getOffset(address) + shift,

@@ -1,6 +1,5 @@
 package dev.muro.table.rewrite;
 
-import dev.muro.types.SqlArray;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -29,6 +28,7 @@ import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlArray;
 import dev.muro.types.Values;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
