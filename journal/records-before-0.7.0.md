@@ -18,7 +18,8 @@ Each run had five nodes in four sites, on four saturated cores. The faults were 
 | 6e51b664 | Closed slices | 176,574 | 14 |
 
 **Some refusals came later than the promised 5 s:** 9 of 2,021 on dda37099, and 6 of 2,842 in the last record. Two of them were calls of `drop_slices` during the loss of a majority, after 28 and 50 s.
-There is no cause or reproduction yet.
+There is no cause or reproduction yet. In 88 simulated cases, `drop_slices` ended at most 3.9 s after the loss, in whichever step it was (`SliceRemovalOutageTest` keeps five).
+It also waits for any rewrite of its table, so those two calls may have begun long before the loss.
 
 A rolling upgrade from c18afc5e, back, forward again and finalized, held under load with 4db27e32, dfad5e29 and 9e82c4a5. So did the upgrade from 0c2ac4b6 after a kill of all nodes, with c3d81295 and df142fe3, and the restores of their backups.
 

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import dev.muro.engine.batch.BackgroundSql;
 
 /**
  * The services above {@link DataServices}, whose code blocks: statistics, hints, queries and schema
@@ -236,7 +237,7 @@ public record SqlServices(
             engine,
             data.replicas().getAdmin(),
             layoutPolicy,
-            SliceLimits.DEFAULT));
+            new BackgroundSql(engine)::readFirstRow, SliceLimits.DEFAULT));
     refreshTasks.put("slices", slices.resultNow()::maintainTables);
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
     return new SqlServices(engine, cluster, sequences, refreshTasks);

@@ -231,11 +231,12 @@ final class FragmentationSearch {
     Set<Slicing> slicings = new LinkedHashSet<>();
     slicings.add(
         new Slicing(table.layout().sliceColumn(), LayoutChange.Fragment.of(table).sliceBounds()));
-    // A query can return after a month, so only updates end the slices. Whole ones are not this
-    // search's, and a client's drop_slices can rely on them.
-    if (table.layout().isSliced()
-        && !table.layout().hasWholeSlices()
-        && !isSliceColumn(table.layout().sliceColumn())) {
+    // Whole slices get monthly bounds or a client's, on which drop_slices can rely.
+    if (table.layout().hasWholeSlices()) {
+      return List.copyOf(slicings);
+    }
+    // A query can return after a month, so only updates end the slices.
+    if (table.layout().isSliced() && !isSliceColumn(table.layout().sliceColumn())) {
       slicings.add(new Slicing(TableLayout.UNSLICED, List.of()));
     }
     for (AnalyticWorkload.Query query : queries) {

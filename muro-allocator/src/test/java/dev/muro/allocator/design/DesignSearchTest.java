@@ -290,6 +290,20 @@ class DesignSearchTest {
   }
 
   @Test
+  void queryAddsNoBoundToWholeSlices() {
+    documentBytes = 100;
+    eventCount = 2_000_000;
+    catalog =
+        catalog.applyLayoutChange(
+            LayoutChange.Fragment.of(catalog.getTable("events"))
+                .withSlices(2, List.of())
+                .withSliceState(Bytes.EMPTY, SliceState.PROBED));
+    addStatement(
+        "SELECT sum(length(payload)) FROM events WHERE at >= '2026-12-01 00:00:00+00'", true, 10);
+    assertThat(runRounds(170)).isEmpty();
+  }
+
+  @Test
   void slicesOfAnUpdatedTableAreNotMerged() {
     documentBytes = 10;
     catalog =

@@ -27,6 +27,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
 
 /** Chooses the bounds of the slices that the engine gives a history: the starts of UTC months. */
 public final class MonthlySlices {
@@ -147,15 +148,19 @@ public final class MonthlySlices {
   }
 
   /**
-   * Returns whether the bounds of the sliced {@code table} are of the kind that this class sets.
+   * Returns whether this class should go on setting the bounds of the sliced {@code table}: all of
+   * them begin months, or the last two enclose one, as after {@link #addFirstBounds}.
    */
   static boolean hasMonthlyBounds(TableDescriptor table) {
     Months months = getMonths(table, table.layout().sliceColumn());
     List<Bytes> bounds = LayoutChange.Fragment.of(table).sliceBounds();
-    return Months.isTime(months.kind())
-        && table.layout().partitioning() == null
-        && !bounds.isEmpty()
-        && bounds.stream().allMatch(months::isMonthStart);
+    if (!Months.isTime(months.kind()) || table.layout().partitioning() != null || bounds.isEmpty()) {
+      return false;
+    }
+    return bounds.stream().allMatch(months::isMonthStart)
+        || (bounds.size() > 1
+            && bounds.stream().skip(bounds.size() - 2L).allMatch(months::isMonthStart)
+            && !SliceCut.spansMonths(table.layout(), bounds.size() - 1));
   }
 
   private static Months getMonths(TableDescriptor table, int column) {
@@ -163,19 +168,26 @@ public final class MonthlySlices {
   }
 
   /**
-   * Returns the change that gives the present month of the unsliced {@code table} a slice. The
-   * older rows keep their key space, and need no directory entries.
+   * Returns the change that gives the present month of {@code table} a slice, and makes all slices
+   * whole. The older rows keep their key spaces, and get no new directory or index entries.
    */
   static LayoutChange.Fragment addFirstBounds(
       TableDescriptor table, int column, LocalDateTime now) {
     LayoutChange.Fragment change = addNextBound(table, column, now);
     Months months = getMonths(table, column);
-    Set<Bytes> bounds = new TreeSet<>(change.sliceBounds());
-    bounds.add(months.encodeStart(YearMonth.from(now)));
+    Bytes presentStart = months.encodeStart(YearMonth.from(now));
+    NavigableSet<Bytes> bounds = new TreeSet<>(change.sliceBounds());
+    bounds.add(presentStart);
     bounds.add(months.encodeStart(YearMonth.from(now).plusMonths(1)));
-    return change
-        .withSlices(column, List.copyOf(bounds))
-        .withWholeSlices(table, /* hasHistory= */ true);
+    change = change.withSlices(column, List.copyOf(bounds));
+    if (!table.layout().isSliced()) {
+      return change.withWholeSlices(table, /* hasHistory= */ true);
+    }
+    bounds.add(Bytes.EMPTY);
+    for (Bytes bound : bounds.headSet(presentStart)) {
+      change = change.withSliceState(bound, new SliceState(false, true, null));
+    }
+    return change;
   }
 
   /**
@@ -191,7 +203,7 @@ public final class MonthlySlices {
       return change;
     }
     bounds.add(months.encodeStart(YearMonth.from(horizon).plusMonths(1)));
-    if ((bounds.size() + 1) * table.layout().columnGroups().size() > TableLayout.MAX_PART_COUNT) {
+    if (table.layout().hasWholeSlices() && (bounds.size() + 1) * table.layout().columnGroups().size() > TableLayout.MAX_PART_COUNT) {
       SliceState second = requireNonNull(change.sliceStates().get(bounds.removeFirst()));
       SliceState first = requireNonNull(change.sliceStates().get(Bytes.EMPTY));
       change = change.withSliceState(Bytes.EMPTY, first.mergeWith(second));

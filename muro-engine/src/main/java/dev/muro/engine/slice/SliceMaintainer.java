@@ -68,6 +68,7 @@ public final class SliceMaintainer {
   private final NodeId self;
   private final EngineServices services;
   private final GroupAdmin admin;
+  private final RowQuery sql;
   private final SliceLimits limits;
   private final Supplier<CompletableFuture<LayoutPolicy>> policySource;
 
@@ -85,7 +86,9 @@ public final class SliceMaintainer {
       EngineServices services,
       GroupAdmin admin,
       Supplier<CompletableFuture<LayoutPolicy>> policySource,
+      RowQuery sql,
       SliceLimits limits) {
+    this.sql = sql;
     this.limits = limits;
     this.self = self;
     this.services = services;
@@ -119,12 +122,11 @@ public final class SliceMaintainer {
   private boolean isMaintained(Catalog catalog, TableDescriptor table) {
     TableLayout layout = table.layout();
     boolean isHistory =
-        layout.isSliced()
-            ? layout.hasWholeSlices()
-                && Months.isTime(table.columns().get(layout.sliceColumn()).type().kind())
+        layout.hasWholeSlices()
+            ? Months.isTime(table.columns().get(layout.sliceColumn()).type().kind())
                 && !Schemas.isTemporary(catalog, table.name())
             : table.indexes().size() > 1
-                && MonthlySlices.findTimeColumn(catalog, table).isPresent();
+                && MonthlySlices.findTimeColumn(catalog, table).filter(column -> !layout.isSliced() || column == layout.sliceColumn()).isPresent();
     Span keys = table.getClusteredIndex().getSpan();
     return isHistory
         && !table.isBeingRewritten()
@@ -133,7 +135,7 @@ public final class SliceMaintainer {
 
   private void maintainTable(Catalog catalog, TableDescriptor table, boolean slicesHistories) {
     TableLayout layout = table.layout();
-    if (!layout.isSliced()) {
+    if (!layout.hasWholeSlices()) {
       if (slicesHistories) {
         startSlicing(catalog, table);
       }
@@ -156,7 +158,7 @@ public final class SliceMaintainer {
 
   /** A history with documents is sliced early, while few of them have to move. */
   private void startSlicing(Catalog catalog, TableDescriptor table) {
-    long sizeBytes = estimateSize(table.layout().listKeySpaces());
+    long sizeBytes = estimateSize(table.listKeySpaces());
     Observation last =
         observations.put(table.id(), new Observation(table.layout(), sizeBytes, 0, false));
     if (sizeBytes < limits.minClosedBytes()) {
@@ -200,7 +202,7 @@ public final class SliceMaintainer {
                     table,
                     slice,
                     YearMonth.from(getNow()).minusMonths(MonthlySlices.MAX_MONTH_COUNT),
-                    createProfiler(catalog, table)::measureRows)
+                    new SliceProfiler(sql, catalog, table)::measureRows)
                 .chooseCut((double) maxMovedBytes / sizeBytes);
         if (startChange(catalog, change, "cut months off the history of").isPresent()) {
           return;
@@ -208,10 +210,6 @@ public final class SliceMaintainer {
         uncutKeySpaceIds.add(keySpaceIds.getFirst());
       }
     }
-  }
-
-  private SliceProfiler createProfiler(Catalog catalog, TableDescriptor table) {
-    return new SliceProfiler(new BackgroundSql(services), catalog, table);
   }
 
   private boolean isDueToClose(TableDescriptor table) {
@@ -271,7 +269,7 @@ public final class SliceMaintainer {
           "closing slices needs a slice column of an integer, numeric, text, date or timestamp type");
     }
     int presentSlice = findPresentSlice(table);
-    SliceProfiler profiler = createProfiler(catalog, table);
+    SliceProfiler profiler = new SliceProfiler(sql, catalog, table);
     List<Integer> filledSlices =
         IntStream.range(0, layout.slices().size())
             .filter(slice -> !layout.slices().get(slice).isClosed())

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Queries the rows of a sliced table whose slice column is within some values, where they are
  * stored. The values are in the key format. All queries block.
  */
-record SliceProfiler(BackgroundSql sql, Catalog catalog, TableDescriptor table) {
+record SliceProfiler(RowQuery sql, Catalog catalog, TableDescriptor table) {
   /** Returns whether {@code min} and {@code max} exist for {@code type}, and keys give it back. */
   static boolean canMeasure(SqlType type) {
     TypeKind kind = type.kind();

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.common.Futures;
 
 /**
  * The engine slices an existing history, closes it and cuts it into months, while postings are
@@ -56,6 +58,16 @@ class HistoryConversionTest {
             "INSERT INTO postings SELECT n %% %d, n, date '%s' + 3 * n FROM generate_series(0, %d) n"
                 .formatted(ACCOUNT_COUNT, FIRST_DAY, OLD_ROW_COUNT - 1))) {
       cluster.await(ledger.runStatements("setup", 0, Set.of(), sql));
+    }
+    if (seed % 2 == 1) {
+      // The allocator and earlier releases cut at any time, and their slices share the indexes.
+      LayoutChange change =
+          new LayoutChange.Fragment(
+              "postings", List.of(), 2, List.of(KeyCodec.encode(FIRST_DAY.plusDays(100))));
+      var _ = cluster.await(
+          cluster.submitTask(
+              0, node -> Futures.await(node.getData().rewrites().startRewrite(change, "a test"))));
+      var _ = new RewriteWorkload(cluster, ledger).checkFinalState();
     }
     LongStream.range(0, OLD_ROW_COUNT).forEach(acknowledgedIds::add);
     cluster.startClient(Duration.ofSeconds(1), this::insertRow);

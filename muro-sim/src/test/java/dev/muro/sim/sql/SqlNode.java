@@ -171,8 +171,19 @@ final class SqlNode {
             services,
             data.replicas().getAdmin(),
             () -> CompletableFuture.completedFuture(new LayoutPolicy(true, true)),
+            (query, _, dates) -> readFirstRow(query, dates),
             limits);
     scheduleRefresh(maintainer::maintainTables, REFRESH_INTERVAL_NANOS / 5);
+  }
+
+  /** Uses a writing transaction, whose operators stay on this node's simulated threads. */
+  private Object[] readFirstRow(String query, Object[] dates) {
+    String sql = query;
+    for (int index = 0; index < dates.length; index++) {
+      sql = sql.replace("$" + (index + 1), "date '" + dates[index] + "'");
+    }
+    List<Object[]> rows = SqlSession.runTransaction(this, /* readOnly= */ false, sql).rows();
+    return rows.isEmpty() ? null : rows.getFirst();
   }
 
   private void scheduleRefresh(Runnable refresh, long intervalNanos) {
