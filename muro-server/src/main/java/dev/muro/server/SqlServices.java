@@ -7,6 +7,7 @@ import dev.muro.common.Environment;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.TemporarySchemas;
 import dev.muro.engine.advisory.AdvisoryLockService;
+import dev.muro.engine.batch.BackgroundSql;
 import dev.muro.engine.batch.BatchService;
 import dev.muro.engine.copy.FirstLoadLayout;
 import dev.muro.engine.slice.LayoutPolicy;
@@ -45,7 +46,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import dev.muro.engine.batch.BackgroundSql;
 
 /**
  * The services above {@link DataServices}, whose code blocks: statistics, hints, queries and schema
@@ -237,7 +237,8 @@ public record SqlServices(
             engine,
             data.replicas().getAdmin(),
             layoutPolicy,
-            new BackgroundSql(engine)::readFirstRow, SliceLimits.DEFAULT));
+            new BackgroundSql(engine)::readFirstRow,
+            SliceLimits.DEFAULT));
     refreshTasks.put("slices", slices.resultNow()::maintainTables);
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
     return new SqlServices(engine, cluster, sequences, refreshTasks);

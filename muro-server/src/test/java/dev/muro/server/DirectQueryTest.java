@@ -188,6 +188,37 @@ class DirectQueryTest {
     assertThat(readCounter("muro_tail_reads_total")).isGreaterThan(100);
   }
 
+  /** A row is in a slice that covers its key, or has a directory entry, which can be stale. */
+  @Test
+  void keysAreFoundInSlicesOfEveryState() throws Exception {
+    try (Connection client = cluster.connect(0)) {
+      TestCluster.executeSql(
+          client,
+          "CREATE TABLE trips (id int PRIMARY KEY, day int NOT NULL, note text)",
+          "ALTER TABLE trips SET (column_groups = note, slice_column = day, slice_bounds = '10, 20, 30')",
+          "INSERT INTO trips SELECT n, n / 2, nullif('n' || n % 3, 'n0') FROM generate_series(0, 78, 2) n");
+      for (String change :
+          List.of(
+              "SELECT 1",
+              "CALL muro.close_slices('trips')",
+              "INSERT INTO trips VALUES (5, 25, 'late'), (45, 3, NULL), (79, 15, 'early')",
+              "CALL muro.drop_slices('trips', 10)")) {
+        TestCluster.executeSql(client, change);
+        long initialCount = countDirectQueries();
+        for (int id = 0; id < 81; id++) {
+          String sql =
+              id % 4 == 0
+                  ? "SELECT day FROM trips WHERE id = ?"
+                  : "SELECT * FROM trips WHERE id IN (?, 5, 30, 79) ORDER BY id";
+          assertThat(runQuery(client, Route.DIRECT, sql, id))
+              .as("%s with %d after %s", sql, id, change)
+              .isEqualTo(runQuery(client, Route.OPERATORS, sql, id));
+        }
+        assertThat(countDirectQueries() - initialCount).as(change).isGreaterThan(40);
+      }
+    }
+  }
+
   /** Key spaces hold copies of other slices' rows during these rewrites. */
   @Test
   void tailsAnswerWhileTheSliceBoundsChange() throws Exception {

@@ -19,6 +19,7 @@ import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +28,6 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.NavigableSet;
 
 /** Chooses the bounds of the slices that the engine gives a history: the starts of UTC months. */
 public final class MonthlySlices {
@@ -154,7 +154,9 @@ public final class MonthlySlices {
   static boolean hasMonthlyBounds(TableDescriptor table) {
     Months months = getMonths(table, table.layout().sliceColumn());
     List<Bytes> bounds = LayoutChange.Fragment.of(table).sliceBounds();
-    if (!Months.isTime(months.kind()) || table.layout().partitioning() != null || bounds.isEmpty()) {
+    if (!Months.isTime(months.kind())
+        || table.layout().partitioning() != null
+        || bounds.isEmpty()) {
       return false;
     }
     return bounds.stream().allMatch(months::isMonthStart)
@@ -203,7 +205,9 @@ public final class MonthlySlices {
       return change;
     }
     bounds.add(months.encodeStart(YearMonth.from(horizon).plusMonths(1)));
-    if (table.layout().hasWholeSlices() && (bounds.size() + 1) * table.layout().columnGroups().size() > TableLayout.MAX_PART_COUNT) {
+    if (table.layout().hasWholeSlices()
+        && (bounds.size() + 1) * table.layout().columnGroups().size()
+            > TableLayout.MAX_PART_COUNT) {
       SliceState second = requireNonNull(change.sliceStates().get(bounds.removeFirst()));
       SliceState first = requireNonNull(change.sliceStates().get(Bytes.EMPTY));
       change = change.withSliceState(Bytes.EMPTY, first.mergeWith(second));

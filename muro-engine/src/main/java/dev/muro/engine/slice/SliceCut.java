@@ -35,7 +35,9 @@ record SliceCut(
     Span values = layout.getSliceValues(slice);
     LocalDateTime start = Months.decodeBound(values.start());
     LocalDateTime end = Months.decodeBound(values.end());
-    return start == null || end == null || YearMonth.from(start).plusMonths(1).atDay(1).atStartOfDay().isBefore(end);
+    return start == null
+        || end == null
+        || YearMonth.from(start).plusMonths(1).atDay(1).atStartOfDay().isBefore(end);
   }
 
   /**

@@ -16,7 +16,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
-import dev.muro.engine.batch.BackgroundSql;
 import dev.muro.planner.statistics.ColumnStatistics;
 import dev.muro.replica.GroupAdmin;
 import java.time.Duration;
@@ -126,7 +125,9 @@ public final class SliceMaintainer {
             ? Months.isTime(table.columns().get(layout.sliceColumn()).type().kind())
                 && !Schemas.isTemporary(catalog, table.name())
             : table.indexes().size() > 1
-                && MonthlySlices.findTimeColumn(catalog, table).filter(column -> !layout.isSliced() || column == layout.sliceColumn()).isPresent();
+                && MonthlySlices.findTimeColumn(catalog, table)
+                    .filter(column -> !layout.isSliced() || column == layout.sliceColumn())
+                    .isPresent();
     Span keys = table.getClusteredIndex().getSpan();
     return isHistory
         && !table.isBeingRewritten()

@@ -11,7 +11,6 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.engine.batch.BackgroundSql;
 import dev.muro.types.Identifiers;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;

@@ -2,9 +2,11 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
+import dev.muro.common.Futures;
 import dev.muro.engine.slice.SliceLimits;
 import dev.muro.types.KeyCodec;
 import java.time.Duration;
@@ -17,8 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import dev.muro.catalog.LayoutChange;
-import dev.muro.common.Futures;
 
 /**
  * The engine slices an existing history, closes it and cuts it into months, while postings are
@@ -64,9 +64,11 @@ class HistoryConversionTest {
       LayoutChange change =
           new LayoutChange.Fragment(
               "postings", List.of(), 2, List.of(KeyCodec.encode(FIRST_DAY.plusDays(100))));
-      var _ = cluster.await(
-          cluster.submitTask(
-              0, node -> Futures.await(node.getData().rewrites().startRewrite(change, "a test"))));
+      var _ =
+          cluster.await(
+              cluster.submitTask(
+                  0,
+                  node -> Futures.await(node.getData().rewrites().startRewrite(change, "a test"))));
       var _ = new RewriteWorkload(cluster, ledger).checkFinalState();
     }
     LongStream.range(0, OLD_ROW_COUNT).forEach(acknowledgedIds::add);

@@ -1,19 +1,14 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
+import dev.muro.common.SqlState;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.muro.common.SqlState;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code drop_slices} ends soon after a majority is lost, in whichever step it is. */

@@ -2,6 +2,7 @@ package dev.muro.table.read;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SliceLocator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -32,11 +33,17 @@ public final class CompiledSeek {
   /** The most rows of one range, and the most ranges and rows of one seek. */
   public static final int MAX_ROW_COUNT = 64;
 
+  /** A key that more slices cover is left to the operators. */
+  private static final int MAX_PROBED_SLICE_COUNT = 4;
+
   private final TableScan scan;
   private final TableDescriptor table;
   private final IndexDescriptor index;
   private final boolean isPoint;
   private final boolean readsParts;
+
+  /** Whether a range is one row's key, and a {@link SliceLocator} tells where that can be. */
+  private final boolean probesSlices;
 
   /** Whether the index entries have all columns, so that no row is read. */
   private final boolean isCovering;
@@ -66,18 +73,32 @@ public final class CompiledSeek {
   /** The columns to take from the entry of the column group at {@code groupIndex}. */
   private record Part(int groupIndex, BitSet decodedColumns, BitSet deferredColumns) {}
 
-  /** A range that is being read, with the index key and suffix of an unverified hint. */
-  private record OpenRange(int rangeIndex, @Nullable Bytes hintedKey, Bytes hintedSuffix) {}
+  /**
+   * A range that is being read, with the index key and suffix of an unverified hint.
+   *
+   * @param probedSliceCount the number of slices whose parts its first round reads
+   */
+  private record OpenRange(
+      int rangeIndex, @Nullable Bytes hintedKey, Bytes hintedSuffix, int probedSliceCount) {}
+
+  /** The matches whose rows the second round reads, and its requests. */
+  private record SecondRound(List<TableCursor.Match> matches, List<ReadRequest> requests) {}
 
   private CompiledSeek(Catalog catalog, TableScan scan, int keyLength, BitSet decodedColumns) {
     this.scan = scan;
     table = scan.table();
     index = scan.index();
     isPoint = index.unique() && keyLength == index.columns().size();
-    readsParts = scan.readsParts();
+    probesSlices =
+        isPoint
+            && index.kind() == IndexDescriptor.Kind.CLUSTERED
+            && table.layout().hasWholeSlices()
+            && !table.isBeingRewritten();
+    readsParts = probesSlices || scan.readsParts();
     boolean isHinted = isPoint && index.kind() == IndexDescriptor.Kind.GLOBAL;
     isCovering =
         !isHinted
+            && !probesSlices
             && !table.layout().isIndexSliced(index)
             && index.coversColumns(table, scan.projection());
     ownKey = isHinted ? GlobalKeyCheck.compile(table, index) : null;
@@ -90,7 +111,7 @@ public final class CompiledSeek {
                 parent, parent.findUniqueIndex(parent.primaryKey()).orElseThrow())
             : null;
     tail = isPoint ? null : SeekTail.compile(scan, keyLength, isCovering);
-    needsTail = !canLocateParts();
+    needsTail = !probesSlices && !canLocateParts();
     isSupported =
         isHinted == (ownKey != null)
             && hasHintedParent == (parentKey != null)
@@ -171,7 +192,7 @@ public final class CompiledSeek {
       return null;
     }
     List<TableCursor.Match> matches = new ArrayList<>(ranges.size());
-    List<ReadRequest> rowRequests = new ArrayList<>(0);
+    SecondRound second = new SecondRound(new ArrayList<>(0), new ArrayList<>(0));
     int position = 0;
     for (OpenRange range : openRanges) {
       if (range == null) {
@@ -181,6 +202,10 @@ public final class CompiledSeek {
         return null;
       }
       position += range.hintedKey() != null && ownKey == null ? 1 : 0;
+      if (probesSlices) {
+        position = addProbedMatch(range, results, position, matches, second);
+        continue;
+      }
       ReadResult result = results.get(position);
       if (needsTail && !result.isTail()) {
         return null;
@@ -190,10 +215,11 @@ public final class CompiledSeek {
         execution.markOversized();
         return null;
       }
-      addMatches(range.rangeIndex(), results, position, matches, rowRequests);
+      addMatches(range.rangeIndex(), results, position, matches, second);
       position += readsEntries() ? 1 : parts.length;
     }
-    return rowRequests.isEmpty() || fillRows(matches, execution.readRound(rowRequests))
+    return second.requests().isEmpty()
+            || fillRows(second.matches(), execution.readRound(second.requests()))
         ? matches
         : null;
   }
@@ -235,9 +261,20 @@ public final class CompiledSeek {
     if (span == null && !isPoint) {
       return true;
     }
-    openRanges[rangeIndex] = new OpenRange(rangeIndex, hintedKey, suffix);
     if (parent != null && hintedKey != null) {
       requests.add(SeekExecution.createGet(StorageKeys.createKey(parent.id(), suffix)));
+    }
+    int sliceCount =
+        probesSlices
+            ? appendProbes(IndexKeys.encodePrefix(index, suffix, range.values()), requests)
+            : 0;
+    openRanges[rangeIndex] = new OpenRange(rangeIndex, hintedKey, suffix, sliceCount);
+    if (sliceCount > MAX_PROBED_SLICE_COUNT) {
+      execution.markOversized();
+      return false;
+    }
+    if (probesSlices) {
+      return true;
     }
     if (span != null && shape != null && needsTail) {
       requests.add(SeekTail.createRequest(shape, span));
@@ -262,6 +299,52 @@ public final class CompiledSeek {
           requests);
     }
     return true;
+  }
+
+  /** Asks the slices that cover {@code key}, and then the directory. Returns their number. */
+  private int appendProbes(Bytes key, List<ReadRequest> requests) {
+    Bytes suffix = StorageKeys.getSuffix(key);
+    SliceLocator locator = new SliceLocator(table, suffix);
+    List<Integer> slices = locator.listProbedSlices();
+    slices.forEach(slice -> appendRowRequests(suffix, slice, requests));
+    if (locator.usesDirectory()) {
+      requests.add(SeekExecution.createGet(key));
+    }
+    return slices.size();
+  }
+
+  /** Consumes the results of {@link #appendProbes} at {@code start}, and returns their end. */
+  private int addProbedMatch(
+      OpenRange range,
+      List<ReadResult> results,
+      int start,
+      List<TableCursor.Match> matches,
+      SecondRound second) {
+    int probesEnd = start + range.probedSliceCount() * parts.length;
+    int end = probesEnd + (SliceLocator.usesDirectory(table) ? 1 : 0);
+    int found = start;
+    while (found < end && results.get(found).rows().isEmpty()) {
+      found += parts.length;
+    }
+    if (found >= end) {
+      return end;
+    }
+    @Nullable Object[] row = new Object[table.columns().size()];
+    matches.add(new TableCursor.Match(range.rangeIndex(), row));
+    if (found < probesEnd) {
+      for (int partIndex = 0; partIndex < parts.length; partIndex++) {
+        fillPart(parts[partIndex], results.get(found + partIndex).getValue(), row);
+      }
+    } else {
+      // A stale entry names a slice without the row, and the operators then decide.
+      KeyValue entry = results.get(found).rows().getFirst();
+      second.matches().add(matches.getLast());
+      appendRowRequests(
+          StorageKeys.getSuffix(entry.key()),
+          table.layout().findSlice(RowCodec.decode(entry.value())),
+          second.requests());
+    }
+    return end;
   }
 
   private static Bytes encodeParentKey(
@@ -298,14 +381,14 @@ public final class CompiledSeek {
 
   /**
    * Adds a match for each entry of the result at {@code position}. The row of an index entry stays
-   * empty until {@link #fillRows} gets the results of {@code rowRequests}.
+   * empty until {@link #fillRows} gets the results of the {@code second} round.
    */
   private void addMatches(
       int rangeIndex,
       List<ReadResult> results,
       int position,
       List<TableCursor.Match> matches,
-      List<ReadRequest> rowRequests) {
+      SecondRound second) {
     List<KeyValue> entries = results.get(position).rows();
     for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
       KeyValue entry = entries.get(entryIndex);
@@ -322,7 +405,8 @@ public final class CompiledSeek {
             readsParts && table.layout().isSliced()
                 ? PartLookup.findSlice(table, index, entry.key())
                 : 0;
-        appendRowRequests(IndexValues.getSuffix(entry.value()), slice, rowRequests);
+        second.matches().add(matches.getLast());
+        appendRowRequests(IndexValues.getSuffix(entry.value()), slice, second.requests());
       }
     }
   }
