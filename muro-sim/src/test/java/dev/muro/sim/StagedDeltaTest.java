@@ -90,6 +90,27 @@ class StagedDeltaTest {
     payrolls.checkFinalState();
   }
 
+  @Test
+  void mirrorServesUnpaidBalancesDuringAPayroll() {
+    KvCluster cluster = new BankFixture(KvCluster.createWithMirrors(1, LIMITS), 1).cluster;
+    PayrollWorkload payrolls = new PayrollWorkload(cluster, 1);
+    KvClient teller = cluster.getClient(HOME_NEIGHBOR);
+    int unpaidIndex = 5 * ACCOUNT_COUNT + 3;
+    for (int readCount = 0; readCount < 3000; readCount++) {
+      cluster.await(payrolls.readBalance(teller, unpaidIndex));
+      cluster.runFor(Duration.ofMillis(1));
+    }
+
+    CompletableFuture<Long> payroll = payrolls.changeBalances(teller, createSalaries(), List.of());
+    for (int millis = 0; millis < 1000; millis++) {
+      assertThat(payrolls.readBalance(teller, unpaidIndex)).as("at %d ms", millis).isCompleted();
+      cluster.runFor(Duration.ofMillis(1));
+    }
+
+    cluster.await(payroll);
+    payrolls.checkFinalState();
+  }
+
   /** Transfers of a paid balance are queued behind the payroll when the node crashes. */
   @ParameterizedTest
   @ValueSource(ints = {100, 260, 320, 400, 450})

@@ -25,6 +25,18 @@ final class KeyChunks {
     }
   }
 
+  long computeSizeBytes() {
+    return chunksByFirstKey.values().stream().mapToLong(PackedWrites::getSizeBytes).sum();
+  }
+
+  void addKeysTo(List<Bytes> keys) {
+    for (PackedWrites chunk : chunksByFirstKey.values()) {
+      for (int index = 0; index < chunk.size(); index++) {
+        keys.add(chunk.getKey(index));
+      }
+    }
+  }
+
   boolean hasKeyIn(KeyRange range) {
     Bytes end = range.end();
     Map.Entry<Bytes, PackedWrites> floor = chunksByFirstKey.floorEntry(range.start());

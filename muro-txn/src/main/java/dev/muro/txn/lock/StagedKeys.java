@@ -1,5 +1,6 @@
 package dev.muro.txn.lock;
 
+import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,20 @@ public final class StagedKeys {
     return writes.hasKeyIn(range)
         || deltas.hasKeyIn(range)
         || lockedSpans.stream().anyMatch(range::overlaps);
+  }
+
+  /**
+   * Adds all keys to {@code keys} and returns true, unless some are not recorded or their size
+   * exceeds {@code maxBytes}.
+   */
+  public boolean tryAddKeysTo(List<Bytes> keys, long maxBytes) {
+    if (!lockedSpans.isEmpty()
+        || writes.computeSizeBytes() + deltas.computeSizeBytes() > maxBytes) {
+      return false;
+    }
+    writes.addKeysTo(keys);
+    deltas.addKeysTo(keys);
+    return true;
   }
 
   /** Returns whether {@code lock} conflicts with the lock of one of {@link #writes}. */

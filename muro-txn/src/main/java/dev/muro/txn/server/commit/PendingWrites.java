@@ -3,6 +3,7 @@ package dev.muro.txn.server.commit;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.lock.StagedKeys;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
@@ -27,6 +28,9 @@ public final class PendingWrites {
 
   /** Mirrors learn only the covering span of more writes than this. */
   private static final int MAX_LISTED_KEY_COUNT = 4096;
+
+  /** The same for the keys of staged chunks. A payroll of 50,000 salaries has about 3 MB. */
+  private static final int MAX_LISTED_STAGED_BYTES = 4 << 20;
 
   private static final PendingWrite NO_KEYS = new PendingWrite(0, 0, List.of(), List.of());
 
@@ -91,8 +95,7 @@ public final class PendingWrites {
   public PendingWrite describeCommand(Command command, PendingEntry.Writes writes) {
     return switch (command) {
       case Command.Commit commit -> describeWrites(commit.timestamp(), commit.writes(), List.of());
-      case Command.Prepare prepare ->
-          describeWrites(prepare.timestamp(), prepare.writes(), prepare.stagedSpans());
+      case Command.Prepare prepare -> describePrepare(prepare, writes.stagedKeys());
       case Command.Resolve resolve -> requireNonNull(prepares.get(resolve.id())).getPendingWrite();
       case Command.ApplyStaged apply ->
           describeWrites(apply.timestamp(), writes.operands(), List.of());
@@ -149,6 +152,21 @@ public final class PendingWrites {
 
   private static boolean hasKeys(PendingEntry entry) {
     return !entry.getPendingWrite().keys().isEmpty() || !entry.getPendingWrite().spans().isEmpty();
+  }
+
+  private PendingWrite describePrepare(Command.Prepare prepare, @Nullable StagedKeys stagedKeys) {
+    List<Write> writes = prepare.writes();
+    PendingWrite covering = describeWrites(prepare.timestamp(), writes, prepare.stagedSpans());
+    List<Bytes> sortedKeys = new ArrayList<>(0);
+    if (stagedKeys == null
+        || prepare.stagedSpans().isEmpty()
+        || writes.size() > MAX_LISTED_KEY_COUNT
+        || !stagedKeys.tryAddKeysTo(sortedKeys, MAX_LISTED_STAGED_BYTES)) {
+      return covering;
+    }
+    writes.forEach(write -> sortedKeys.add(write.key()));
+    sortedKeys.sort(null);
+    return new PendingWrite(covering.id(), covering.timestamp(), sortedKeys, covering.spans());
   }
 
   private PendingWrite describeWrites(
