@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * Thread-safe.
  */
 final class ChunkPacer {
-  /** The rate falls when a commit takes this much longer than the fastest one. */
+  /** The rate falls when a commit takes this much longer than the baseline. */
   static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** Even on an overloaded cluster, a batch ends. */
@@ -25,11 +25,20 @@ final class ChunkPacer {
   /** With that increase, any rate is steady at about one backlog per second. */
   private static final double DECREASE_FACTOR = 0.75;
 
-  /** At the lowest rate, a delay probably has another cause, such as a leader that has moved. */
-  private static final long BASELINE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /**
+   * The baseline is the fastest commit of the last one or two such windows. A longer delay has
+   * another cause, such as a leader that has moved, since the rate has fallen meanwhile.
+   */
+  private static final long BASELINE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A backlog delays consecutive commits. A lock wait or a redirect delays only one. */
+  private static final int MIN_DELAYED_COMMIT_COUNT = 2;
 
   private double chunksPerSecond = INITIAL_CHUNKS_PER_SECOND;
-  private long baselineNanos = Long.MAX_VALUE;
+  private long windowEndNanos = Long.MIN_VALUE;
+  private long windowMinNanos = Long.MAX_VALUE;
+  private long previousWindowMinNanos = Long.MAX_VALUE;
+  private int delayedCommitCount;
 
   /** A commit that started before this time shows the backlog that caused the last decrease. */
   private long decreaseNanos = Long.MIN_VALUE;
@@ -40,13 +49,18 @@ final class ChunkPacer {
   }
 
   synchronized void recordCommit(long startNanos, long endNanos) {
-    baselineNanos = Math.min(baselineNanos, endNanos - startNanos);
+    if (endNanos >= windowEndNanos) {
+      windowEndNanos = endNanos + BASELINE_WINDOW_NANOS;
+      previousWindowMinNanos = windowMinNanos;
+      windowMinNanos = Long.MAX_VALUE;
+    }
+    windowMinNanos = Math.min(windowMinNanos, endNanos - startNanos);
+    long baselineNanos = Math.min(windowMinNanos, previousWindowMinNanos);
     if (endNanos - startNanos - baselineNanos <= TARGET_DELAY_NANOS) {
+      delayedCommitCount = 0;
       chunksPerSecond =
           Math.min(MAX_CHUNKS_PER_SECOND, chunksPerSecond + INCREASE_CHUNKS_PER_SECOND);
-    } else if (chunksPerSecond <= MIN_CHUNKS_PER_SECOND) {
-      baselineNanos += BASELINE_STEP_NANOS;
-    } else if (startNanos >= decreaseNanos) {
+    } else if (++delayedCommitCount >= MIN_DELAYED_COMMIT_COUNT && startNanos >= decreaseNanos) {
       chunksPerSecond = Math.max(MIN_CHUNKS_PER_SECOND, chunksPerSecond * DECREASE_FACTOR);
       decreaseNanos = endNanos;
     }

@@ -44,6 +44,28 @@ final class ChunkPacerTest {
     assertThat(getChunksPerSecond()).isGreaterThan(100);
   }
 
+  @Test
+  void isolatedDelaysDoNotLowerTheRate() {
+    for (int index = 0; index < 20; index++) {
+      recordCommits(9, _ -> false);
+      recordCommits(1, _ -> true);
+    }
+
+    assertThat(getChunksPerSecond()).isBetween(48.0, 50.0);
+  }
+
+  @Test
+  void rateRisesDespiteJitterAfterTheRoundTripHasGrown() {
+    recordCommits(1, _ -> false);
+    for (int index = 0; index < 300; index++) {
+      long durationNanos = 2 * ROUND_TRIP_NANOS + (index % 4) * ChunkPacer.TARGET_DELAY_NANOS / 4;
+      pacer.recordCommit(nowNanos, nowNanos + durationNanos);
+      nowNanos += pacer.getIntervalNanos();
+    }
+
+    assertThat(getChunksPerSecond()).isGreaterThan(65);
+  }
+
   /** Returns the mean over many cycles of the rate's rise and fall. */
   private double measureMeanRate(DoublePredicate isDelayedAtRate) {
     double sum = 0;
