@@ -44,11 +44,13 @@ public final class OverlayWriter {
     private final Span range;
     private final StoreView view;
     private final List<Extent> extents;
+    private final boolean hasOnlySegments;
     private final NavigableMap<Bytes, Bytes> laterWrites = new TreeMap<>();
     private long laterWriteBytes;
     private volatile boolean isAbandoned;
 
-    private Seal(Span range, StoreView view, List<Extent> extents) {
+    private Seal(Span range, StoreView view, List<Extent> extents, boolean hasOnlySegments) {
+      this.hasOnlySegments = hasOnlySegments;
       this.extents = extents;
       this.range = range;
       this.view = view;
@@ -62,6 +64,11 @@ public final class OverlayWriter {
     /** Returns the extents that overlap the range in the view. */
     List<Extent> getExtents() {
       return extents;
+    }
+
+    /** Returns true only if RocksDB has no entry of the range in the view. */
+    boolean hasOnlySegments() {
+      return hasOnlySegments;
     }
 
     boolean isAbandoned() {
@@ -90,6 +97,7 @@ public final class OverlayWriter {
   private final List<Span> importedRanges = new ArrayList<>();
 
   private final RunInliner inliner;
+  private final Predicate<Span> isEmptyInDatabase;
 
   /** The writes to each key space, by its key prefix; null until they are first taken. */
   private @Nullable Map<Bytes, WriteActivity> activities;
@@ -113,6 +121,7 @@ public final class OverlayWriter {
       Predicate<Span> isEmptyInDatabase,
       Runnable formatUpgrade,
       long maxInlineBytes) {
+    this.isEmptyInDatabase = isEmptyInDatabase;
     inliner = new RunInliner(manifest, isEmptyInDatabase, formatUpgrade, maxInlineBytes);
     this.manifest = manifest;
     this.database = writes -> writeUnlessFailed(writes, database);
@@ -175,7 +184,10 @@ public final class OverlayWriter {
 
   /** Marks the overlaid blocks of {@code set}, and returns whether a deletion needs a marker. */
   private boolean inspectWrites(NetWrites writes, SegmentSet set) {
-    if (set.getExtents().isEmpty() && activeSeal == null && activities == null) {
+    if (set.getExtents().isEmpty()
+        && activeSeal == null
+        && activities == null
+        && inliner.getLoadedRanges().getRanges().isEmpty()) {
       return false;
     }
     Inspector inspector = new Inspector(set);
@@ -214,6 +226,7 @@ public final class OverlayWriter {
         firstKey = Bytes.wrap(Arrays.copyOfRange(data, keyOffset, valueOffset));
         markNotEmpty(firstKey);
         Span keySpace = Span.ofPrefix(Bytes.wrap(prefix));
+        inliner.getLoadedRanges().recordWrites(keySpace);
         isWatched =
             !set.listExtents(keySpace).isEmpty()
                 || (activeSeal != null && activeSeal.range.overlaps(keySpace));
@@ -366,6 +379,7 @@ public final class OverlayWriter {
     lock.lock();
     try {
       ranges.forEach(importedRanges::remove);
+      ranges.forEach(inliner.getLoadedRanges()::recordWrites);
     } finally {
       lock.unlock();
     }
@@ -406,7 +420,10 @@ public final class OverlayWriter {
           || importedRanges.stream().anyMatch(range::overlaps)) {
         return null;
       }
-      activeSeal = new Seal(range, viewOpener.get(), manifest.getSet().listExtents(range));
+      List<Extent> extents = manifest.getSet().listExtents(range);
+      boolean hasOnlySegments =
+          extents.stream().anyMatch(Extent::isRun) && isEmptyInDatabase.test(range);
+      activeSeal = new Seal(range, viewOpener.get(), extents, hasOnlySegments);
       return activeSeal;
     } finally {
       lock.unlock();

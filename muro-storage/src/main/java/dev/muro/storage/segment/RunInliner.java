@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
-import dev.muro.common.SpanSets;
 import dev.muro.storage.Direction;
 import dev.muro.storage.FileSync;
 import dev.muro.storage.StoreException;
@@ -58,8 +57,8 @@ final class RunInliner {
   private final long maxHeapBytes;
   private final SegmentWriter encoder = SegmentWriter.createInline();
 
-  /** Disjoint and ascending. A run lies in one of them. */
-  private List<Span> loadedRanges = List.of();
+  /** A run lies in one of them. */
+  private LoadedRanges loadedRanges;
 
   RunInliner(
       SegmentManifest manifest,
@@ -70,6 +69,7 @@ final class RunInliner {
     this.manifest = manifest;
     this.isEmptyInDatabase = isEmptyInDatabase;
     this.maxHeapBytes = maxHeapBytes;
+    loadedRanges = new LoadedRanges(List.of(), isEmptyInDatabase);
   }
 
   long getMaxHeapBytes() {
@@ -77,13 +77,17 @@ final class RunInliner {
   }
 
   void setLoadedRanges(List<Span> ranges) {
-    loadedRanges = ranges;
+    loadedRanges = new LoadedRanges(ranges, isEmptyInDatabase);
+  }
+
+  LoadedRanges getLoadedRanges() {
+    return loadedRanges;
   }
 
   /** Returns null if {@code writes} has no run outside the ranges that {@code isBusy} accepts. */
   @Nullable Result inlineRuns(NetWrites writes, Predicate<Span> isBusy) {
     long heapBytes = manifest.getSet().getRunHeapBytes();
-    if (loadedRanges.isEmpty()
+    if (loadedRanges.getRanges().isEmpty()
         || writes.getEntryCount() < MIN_FILE_ROW_COUNT
         || heapBytes >= maxHeapBytes
         || heapBytes + manifest.estimateRetainedHeapBytes() >= MAX_RETAINED_FACTOR * maxHeapBytes) {
@@ -122,6 +126,7 @@ final class RunInliner {
   private final class RunFinder implements NetWrites.Visitor {
     private final Result result = new Result(new ArrayList<>(), new ArrayList<>());
     private final Predicate<Span> isBusy;
+    private final List<Span> ranges = loadedRanges.getRanges();
     private final List<Path> writtenPaths = new ArrayList<>();
     private final List<Bytes> keys = new ArrayList<>();
     private final List<Bytes> values = new ArrayList<>();
@@ -139,16 +144,14 @@ final class RunInliner {
     @Override
     public void visitWrite(
         byte[] data, int keyOffset, int valueOffset, int endOffset, boolean isDeletion) {
-      if (rangeIndex < loadedRanges.size()
-          && compareKey(data, keyOffset, valueOffset, loadedRanges.get(rangeIndex).end()) >= 0) {
+      if (rangeIndex < ranges.size()
+          && compareKey(data, keyOffset, valueOffset, ranges.get(rangeIndex).end()) >= 0) {
         finishRun();
-        rangeIndex =
-            SpanSets.findFirstEndingAbove(
-                loadedRanges, range -> range, copyBytes(data, keyOffset, valueOffset));
+        rangeIndex = loadedRanges.findFirstEndingAbove(copyBytes(data, keyOffset, valueOffset));
       }
       if (isDeletion
-          || rangeIndex == loadedRanges.size()
-          || compareKey(data, keyOffset, valueOffset, loadedRanges.get(rangeIndex).start()) < 0) {
+          || rangeIndex == ranges.size()
+          || compareKey(data, keyOffset, valueOffset, ranges.get(rangeIndex).start()) < 0) {
         finishRun();
       } else {
         keys.add(copyBytes(data, keyOffset, valueOffset));
@@ -191,7 +194,9 @@ final class RunInliner {
 
     private void addRunIfVacant(Span range) throws IOException {
       Span vacantRange = findVacantRange(range);
-      if (vacantRange != null && !isBusy.test(vacantRange) && isEmptyInDatabase.test(vacantRange)) {
+      if (vacantRange != null
+          && !isBusy.test(vacantRange)
+          && loadedRanges.isVacant(rangeIndex, vacantRange)) {
         formatUpgrade.run();
         long id = manifest.allocateId();
         SegmentFile content = encoder.encodeInline(keys, values);

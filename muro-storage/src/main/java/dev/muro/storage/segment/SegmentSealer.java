@@ -197,11 +197,18 @@ public final class SegmentSealer {
     /** Returns the first key that the limits omit, or the range's end, or null if cancelled. */
     private @Nullable Bytes writeRange(SegmentWriter output) throws IOException {
       Bytes position = range.start();
+      boolean hasSkippedExtent = false;
       for (Extent extent : seal.getExtents()) {
-        if (extent.segment().getKeyHashes() != null
-            && range.contains(extent.range())
-            && extent.isExact()) {
-          Bytes end = encodeEntries(output, new Span(position, extent.range().start()));
+        if (extent.segment().getKeyHashes() == null
+            || !range.contains(extent.range())
+            || !extent.isExact()) {
+          hasSkippedExtent = true;
+        } else {
+          Bytes end =
+              seal.hasOnlySegments() && !hasSkippedExtent
+                  ? extent.range().start()
+                  : encodeEntries(output, new Span(position, extent.range().start()));
+          hasSkippedExtent = false;
           if (!extent.range().start().equals(end) || limits.isReachedBy(output)) {
             return end;
           }

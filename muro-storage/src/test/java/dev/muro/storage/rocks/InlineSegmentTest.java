@@ -136,6 +136,20 @@ final class InlineSegmentTest {
   }
 
   @Test
+  void runReplacesARowThatWasWrittenAheadOfTheLoad() {
+    loadCommit(20);
+    WriteBatch batch = store.createBatch();
+    Bytes key = Bytes.of(0, 0, 1, 0).concat(KeyCodec.encode(21L * RUN_ROW_COUNT + 5));
+    Mvcc.insert(batch, key, 1, Bytes.of(7));
+    store.write(batch);
+    store.drainBuffer();
+    loadCommit(21);
+    checkContent(store);
+    runQuietPasses();
+    checkFilesHoldAllRows();
+  }
+
+  @Test
   void segmentsOfAReopenedSpanLeaveTheHeap() {
     loadCommit(20);
     closedSpans.clear();

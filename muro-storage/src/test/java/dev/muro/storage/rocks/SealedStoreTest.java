@@ -77,6 +77,7 @@ final class SealedStoreTest {
     private int directoryCount;
     private Path storeDirectory = allocateDirectory();
     private RocksStore store = RocksStore.open(storeDirectory);
+    private @Nullable RocksStore loadedStore;
     private int durableCount;
     private int sealCount;
 
@@ -96,7 +97,10 @@ final class SealedStoreTest {
     }
 
     void runStep() throws Exception {
-      store.createSealer().setLoadedRanges(listKeySpaces());
+      if (!store.equals(loadedStore) || random.nextInt(3) == 0) {
+        store.createSealer().setLoadedRanges(listKeySpaces());
+        loadedStore = store;
+      }
       switch (random.nextInt(20)) {
         case 0, 1, 2, 3 -> writeRandomBatch();
         case 4, 5, 6, 7, 8 -> sealRange();
