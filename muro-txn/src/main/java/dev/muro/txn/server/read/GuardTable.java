@@ -50,6 +50,11 @@ public final class GuardTable {
     final List<KeyRange> ranges = new ArrayList<>(2);
     private final List<Integer> bucketIndexes = new ArrayList<>(1);
 
+    /**
+     * A bit for the hash of each prefix, which spares most colliding keys the ranges' comparison.
+     */
+    private long hashBits;
+
     Guard(GuardService.Owner owner, GuardTable table) {
       this.owner = owner;
       this.table = table;
@@ -94,7 +99,9 @@ public final class GuardTable {
       if ((prefixLengths.get() >>> length & 1) == 0) {
         prefixLengths.accumulateAndGet(1L << length, (mask, bit) -> mask | bit);
       }
-      Integer index = computeBucketIndex(range.start(), length);
+      long hash = computePrefixHash(range.start(), length);
+      guard.hashBits |= toHashBit(hash);
+      Integer index = toBucketIndex(hash);
       if (!guard.bucketIndexes.contains(index)) {
         guard.bucketIndexes.add(index);
       }
@@ -154,10 +161,17 @@ public final class GuardTable {
         : Arrays.stream(guards).filter(guard -> !guard.equals(removed)).toArray(Guard[]::new);
   }
 
-  private static int computeBucketIndex(Bytes key, int prefixLength) {
+  private static long computePrefixHash(Bytes key, int prefixLength) {
     int start = Math.min(Integer.BYTES, prefixLength);
-    return (int) PrefixHashes.computeHash((byte) 0, key.unwrap(), start, prefixLength)
-        & (BUCKET_COUNT - 1);
+    return PrefixHashes.computeHash((byte) 0, key.unwrap(), start, prefixLength);
+  }
+
+  private static int toBucketIndex(long hash) {
+    return (int) hash & (BUCKET_COUNT - 1);
+  }
+
+  private static long toHashBit(long hash) {
+    return 1L << (hash / BUCKET_COUNT & (Long.SIZE - 1));
   }
 
   /**
@@ -234,7 +248,8 @@ public final class GuardTable {
       for (long lengths = usedLengths; lengths != 0; lengths &= lengths - 1) {
         int length = Long.numberOfTrailingZeros(lengths);
         if (length <= key.length()) {
-          collectOwners(computeBucketIndex(key, length), containsKey, owners);
+          long hash = computePrefixHash(key, length);
+          collectOwners(toBucketIndex(hash), toHashBit(hash), containsKey, owners);
         }
       }
     }
@@ -244,15 +259,18 @@ public final class GuardTable {
   private Set<GuardService.Owner> selectOwners(Predicate<KeyRange> filter) {
     Set<GuardService.Owner> owners = new LinkedHashSet<>();
     for (int index = 0; index < BUCKET_COUNT && guardCount.get() > 0; index++) {
-      collectOwners(index, filter, owners);
+      collectOwners(index, /* hashBits= */ -1, filter, owners);
     }
     return owners;
   }
 
   private void collectOwners(
-      int bucketIndex, Predicate<KeyRange> filter, Set<GuardService.Owner> owners) {
+      int bucketIndex, long hashBits, Predicate<KeyRange> filter, Set<GuardService.Owner> owners) {
     Guard[] guards = buckets.get(bucketIndex);
     for (int index = 0; guards != null && index < guards.length; index++) {
+      if ((guards[index].hashBits & hashBits) == 0) {
+        continue;
+      }
       for (KeyRange range : guards[index].ranges) {
         if (filter.test(range)) {
           owners.add(guards[index].owner);
