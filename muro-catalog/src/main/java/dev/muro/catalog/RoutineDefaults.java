@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** The column defaults that call routines. */
+/** The column defaults and checks that call routines. */
 final class RoutineDefaults {
   private RoutineDefaults() {}
 
@@ -36,6 +36,29 @@ final class RoutineDefaults {
                   : column);
       result =
           result.putTable(result.getIdleTable(table.name()).withColumns(table.name(), columns));
+    }
+    return result;
+  }
+
+  /** As {@link #dropDefaults}, for checks. */
+  static Catalog dropChecks(Catalog catalog, Set<String> signatures, boolean cascade) {
+    Predicate<CheckConstraint> isIndependent =
+        check -> Collections.disjoint(check.listRoutineKeys(), signatures);
+    Catalog result = catalog;
+    for (TableDescriptor table : catalog.tables().values()) {
+      if (CheckConstraint.streamChecks(table).allMatch(isIndependent)) {
+        continue;
+      }
+      if (!cascade) {
+        throw Views.createDependencyError(
+            String.join(", ", signatures), "a check of table " + table.name());
+      }
+      result =
+          result.putTable(
+              result
+                  .getIdleTable(table.name())
+                  .withConstraints(
+                      table.foreignKeys(), table.checks().stream().filter(isIndependent).toList()));
     }
     return result;
   }

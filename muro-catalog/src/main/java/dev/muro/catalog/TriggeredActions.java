@@ -1,6 +1,7 @@
 package dev.muro.catalog;
 
 import dev.muro.catalog.TriggerDescriptor.Event;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,11 +40,20 @@ public record TriggeredActions(
       ForeignKey key,
       ReferentialAction action,
       List<Integer> assignedColumns) {
-    /** Returns the routines that the action calls for the defaults that it assigns. */
-    public List<RoutineDescriptor> listDefaultRoutines(Catalog catalog) {
-      return assignedColumns.stream()
-          .filter(_ -> action == ReferentialAction.SET_DEFAULT)
-          .flatMap(column -> Stream.ofNullable(source.columns().get(column).defaultValue()))
+    /**
+     * Returns the routines in the defaults that the action assigns, and in the updated rows'
+     * checks.
+     */
+    public List<RoutineDescriptor> listRoutines(Catalog catalog) {
+      Stream<Expression> defaults =
+          assignedColumns.stream()
+              .filter(_ -> action == ReferentialAction.SET_DEFAULT)
+              .flatMap(column -> Stream.ofNullable(source.columns().get(column).defaultValue()));
+      Stream<Expression> conditions =
+          CheckConstraint.streamChecks(source)
+              .filter(_ -> !assignedColumns.isEmpty())
+              .map(CheckConstraint::condition);
+      return Stream.concat(defaults, conditions)
           .flatMap(value -> GatewayFunctions.listRoutineKeys(value).stream())
           .map(routineKey -> RoutineDescriptor.resolveKey(catalog, routineKey))
           .toList();

@@ -81,6 +81,7 @@ public final class Views {
     result =
         RoutineDefaults.dropDefaults(
             Triggers.dropWithoutFunction(result, cascade), dropped, cascade);
+    result = RoutineDefaults.dropChecks(result, dropped, cascade);
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     return views.keySet().removeAll(dropped) ? replaceViews(result, views) : result;
   }

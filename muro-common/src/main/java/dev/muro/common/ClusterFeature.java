@@ -20,6 +20,7 @@ public enum ClusterFeature {
   COMMAND_BATCHES(10, "log entries with several commands"),
   STANDBY_MIRRORS(10, "mirrors of a follower"),
   WARM_UP_STATUS(10, "the warm-up in a node's status"),
+  CHECK_ROUTINES(10, "a user-defined function in a check"),
   READ_GUARDS(10, "guards for the reads of transaction blocks"),
   SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders"),
   STAGED_PARTS(

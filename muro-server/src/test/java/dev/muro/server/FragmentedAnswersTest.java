@@ -18,7 +18,14 @@ class FragmentedAnswersTest extends ClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"constraints", "subqueries", "alter-table", "drop-primary-key", "random-1"})
+      strings = {
+        "constraints",
+        "subqueries",
+        "alter-table",
+        "drop-primary-key",
+        "check-routines",
+        "random-1"
+      })
   void replaysScript(String name) throws Exception {
     RandomLayouts layouts =
         new RandomLayouts(

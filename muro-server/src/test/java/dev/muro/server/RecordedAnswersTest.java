@@ -31,6 +31,7 @@ class RecordedAnswersTest extends ClusterTestBase {
         "schema-changes",
         "alter-table",
         "drop-primary-key",
+        "check-routines",
         "stored-literals",
         "rare-forms",
         "return-bodies",

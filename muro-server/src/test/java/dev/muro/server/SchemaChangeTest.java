@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -21,6 +22,30 @@ class SchemaChangeTest extends ClusterTestBase {
           "DROP TABLE reused", "CREATE TABLE reused (b text)", "INSERT INTO reused VALUES ('x')");
       assertThat(TestCluster.executeSql(other, "SELECT * FROM reused")).containsExactly("x");
     }
+  }
+
+  @Test
+  void checkRefusesFunctionsThatItCannotRunAsPostgresDoes() throws Exception {
+    executeSql(
+        "CREATE TABLE seats (id int PRIMARY KEY); CREATE TABLE visits (id int); INSERT INTO seats VALUES (1)",
+        "CREATE FUNCTION is_valid(n int) RETURNS boolean LANGUAGE sql AS 'SELECT n > 0'",
+        "CREATE FUNCTION has_room() RETURNS boolean LANGUAGE sql AS 'SELECT count(*) < 2 FROM seats'",
+        "CREATE FUNCTION log_visit() RETURNS boolean LANGUAGE sql AS 'INSERT INTO visits VALUES (1) RETURNING true'");
+    for (String call : List.of("is_valid(id)", "has_room()", "log_visit()")) {
+      assertSqlState("0A000", "ALTER TABLE seats ADD CHECK (" + call + ")");
+    }
+    executeSql("ALTER TABLE seats ADD CONSTRAINT valid_id CHECK (is_valid(id)) NOT VALID");
+    assertSqlState("0A000", "ALTER TABLE seats VALIDATE CONSTRAINT valid_id");
+    assertSqlState("23514", "INSERT INTO seats VALUES (0)");
+
+    executeSql(
+        "CREATE OR REPLACE FUNCTION is_valid(n int) RETURNS boolean LANGUAGE sql AS 'SELECT has_room()'");
+    assertSqlState("0A000", "INSERT INTO seats VALUES (2), (3)");
+    executeSql(
+        "CREATE OR REPLACE FUNCTION is_valid(n int) RETURNS boolean LANGUAGE sql AS 'SELECT log_visit()'");
+    assertSqlState("0A000", "INSERT INTO seats VALUES (2)");
+    assertThat(executeSql("SELECT id FROM seats UNION ALL SELECT id FROM visits"))
+        .containsExactly("1");
   }
 
   @Test

@@ -70,7 +70,7 @@ public final class Requirements {
       entries.add(new Requirement(null, table, Privilege.DELETE, Requirement.ANY_COLUMN));
     }
     reference
-        .listDefaultRoutines(catalog)
+        .listRoutines(catalog)
         .forEach(
             routine ->
                 entries.add(

@@ -70,8 +70,7 @@ final class ReferentialActionRunner implements AutoCloseable {
 
     ReferentialActionHost host =
         statementContext.evaluation().getAttachment(ReferentialActionHost.class);
-    this.callsRoutines =
-        actions.hasBeforeTriggers() || !reference.listDefaultRoutines(catalog).isEmpty();
+    this.callsRoutines = actions.hasBeforeTriggers() || !reference.listRoutines(catalog).isEmpty();
     boolean needsSnapshot = callsRoutines && !host.getStableReadSpans().isEmpty();
     if (needsSnapshot) {
       pendingRowWriter.run();

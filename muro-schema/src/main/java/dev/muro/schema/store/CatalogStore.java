@@ -2,6 +2,7 @@ package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
+import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.SequenceDescriptor;
@@ -315,6 +316,10 @@ public final class CatalogStore {
     if (AccessControl.of(changed.catalog()).roles().values().stream()
         .anyMatch(role -> role.priority() != null)) {
       topology.requireActive(ClusterFeature.ROLE_PRIORITIES);
+    }
+    if (!topology.isActive(ClusterFeature.CHECK_ROUTINES)
+        && changed.catalog().tables().values().stream().anyMatch(CheckConstraint::callsRoutine)) {
+      topology.requireActive(ClusterFeature.CHECK_ROUTINES);
     }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);

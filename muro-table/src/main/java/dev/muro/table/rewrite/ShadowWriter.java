@@ -3,6 +3,7 @@ package dev.muro.table.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.Constraints;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
@@ -14,6 +15,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.table.IndexExpressions;
 import dev.muro.table.IndexKeys;
 import dev.muro.table.OrphanPaths;
@@ -206,6 +208,14 @@ public final class ShadowWriter {
     boolean allowsNulls = wasChecked || shadow.mode() == Shadow.Mode.SUPERSEDED;
     TableDescriptor form =
         (allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table()).withoutChecksOf(table);
+    if (isBackfill
+        && !rows.isEmpty()
+        && CheckConstraint.callsRoutine(Constraints.removeUnvalidated(form).withShadow(null))) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "validating the rows of table \"%s\" with a user-defined function is not supported; add the check as NOT VALID"
+              .formatted(table.name()));
+    }
     checker.checkValues(
         isBackfill ? Constraints.removeNotNullOf(Constraints.removeUnvalidated(form), table) : form,
         rows);

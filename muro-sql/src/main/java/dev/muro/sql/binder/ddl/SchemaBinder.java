@@ -36,6 +36,7 @@ import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.access.AccessContext;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
@@ -514,6 +515,12 @@ public final class SchemaBinder {
   /** Binds {@code expr} over a row of {@code table}, which has {@code columns}. */
   Expression bindOverColumns(
       Expr expr, String table, List<ColumnDescriptor> columns, String clauseName) {
+    return ExpressionBinder.rejectRoutines(
+        bindWithRoutines(expr, table, columns, clauseName), clauseName);
+  }
+
+  private Expression bindWithRoutines(
+      Expr expr, String table, List<ColumnDescriptor> columns, String clauseName) {
     List<String> names = listVisibleNames(columns);
     List<ColumnReference> ids =
         columns.stream().map(column -> context.createColumn(column.type())).toList();
@@ -525,7 +532,7 @@ public final class SchemaBinder {
 
     Expression value =
         new ExpressionBinder(context, context.createStoredRowScope(table, values), clauseName)
-            .bindWithoutSubquery(expr);
+            .bindWithRoutines(expr);
     return Relation.resolve(value, ids);
   }
 
@@ -538,7 +545,8 @@ public final class SchemaBinder {
         context
             .getBuilder()
             .coerceToBoolean(
-                bindOverColumns(check.condition(), table, columns, "check constraints"), "CHECK");
+                bindWithRoutines(check.condition(), table, columns, "check constraints"), "CHECK");
+    new RoutineCallBinder(context).validateCheck(condition, table);
     BitSet referenced = Expressions.getReferencedColumns(condition);
     List<String> namedColumns =
         referenced.cardinality() == 1

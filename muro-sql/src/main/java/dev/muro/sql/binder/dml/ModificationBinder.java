@@ -323,6 +323,7 @@ public final class ModificationBinder {
             .toList();
     boolean isPlain =
         defaults.stream().map(Assignment::value).noneMatch(GatewayFunctions::callsRoutine)
+            && !CheckConstraint.callsRoutine(table)
             && TriggeredActions.find(
                     context.getNames().getCatalog(),
                     table,
@@ -428,9 +429,15 @@ public final class ModificationBinder {
   }
 
   /**
-   * Gives the statement a catalog if a check or default of {@code table} or its shadow needs one.
+   * Gives the statement the catalog and routines that the checks and defaults of {@code table} or
+   * its shadow need.
    */
   void recordCatalogLookups(TableDescriptor table) {
+    for (CheckConstraint check : table.checks()) {
+      RoutineCallBinder calls = new RoutineCallBinder(context);
+      calls.validateCheck(check.condition(), table.name());
+      calls.recordStoredCalls(check.condition());
+    }
     if (Stream.concat(
             table.checks().stream().map(CheckConstraint::condition),
             table.columns().stream().flatMap(column -> Stream.ofNullable(column.defaultValue())))

@@ -87,7 +87,11 @@ public sealed class ExpressionBinder permits SpellingRecorder {
 
   /** As {@link #bindWithRoutines}, for a position where no routine can run either. */
   public Expression bindWithoutSubquery(Expr expr) {
-    Expression expression = bindWithRoutines(expr);
+    return rejectRoutines(bindWithRoutines(expr), clauseName);
+  }
+
+  /** Returns {@code expression}, or fails with 0A000 if it calls a routine. */
+  public static Expression rejectRoutines(Expression expression, String clauseName) {
     if (GatewayFunctions.callsRoutine(expression)) {
       throw SqlErrors.createUnsupported("user-defined function in " + clauseName);
     }

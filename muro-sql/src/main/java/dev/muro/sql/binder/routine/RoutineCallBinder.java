@@ -392,6 +392,31 @@ public record RoutineCallBinder(BindContext context) {
     }
   }
 
+  /**
+   * Fails with 0A000 if a routine in {@code condition}, a check of {@code tableName}, writes, or
+   * would have to see the earlier rows of its statement. Those are checked before any is stored.
+   */
+  public void validateCheck(Expression condition, String tableName) {
+
+    for (String key : GatewayFunctions.listRoutineKeys(condition)) {
+      RoutineDescriptor routine =
+          RoutineDescriptor.resolveKey(context.getNames().getCatalog(), key);
+      if (context.getRoutineUsage().recordRoutineCall(routine, false)) {
+        throw SqlErrors.createUnsupported(
+            "the writing function " + routine.getSignature() + " in check constraints");
+      }
+      if (routine.volatility() == Volatility.VOLATILE
+          && context
+              .getRoutineUsage()
+              .collectWords(routine)
+              .contains(context.getNames().removeSchema(tableName))) {
+        throw SqlErrors.createUnsupported(
+            "the VOLATILE function %s, which names table %s, in its check constraints"
+                .formatted(routine.getSignature(), tableName));
+      }
+    }
+  }
+
   /** Returns whether {@code argument} converts implicitly to {@code expected}. */
   private static boolean acceptsArgument(SqlType expected, SqlType argument) {
     boolean hasOtherRowType =

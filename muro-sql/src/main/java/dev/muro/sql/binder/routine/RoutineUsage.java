@@ -162,7 +162,7 @@ public final class RoutineUsage {
         writesRows = true;
       }
       reached.references().stream()
-          .flatMap(reference -> reference.listDefaultRoutines(catalog).stream())
+          .flatMap(reference -> reference.listRoutines(catalog).stream())
           .forEach(routine -> recordRoutineCall(routine, false));
       for (TriggerDescriptor trigger : reached.triggers()) {
         RoutineDescriptor function =
@@ -190,7 +190,7 @@ public final class RoutineUsage {
    * Returns the words of {@code routine}, of the routines and views that it names, and of the
    * triggers that it may fire.
    */
-  private Set<String> collectWords(RoutineDescriptor routine) {
+  Set<String> collectWords(RoutineDescriptor routine) {
     Catalog catalog = resolver.getCatalog();
     Set<String> words = new TreeSet<>();
     Set<String> expandedWords = new HashSet<>();
