@@ -93,11 +93,31 @@ The tellers' p99 of that run says little, since the load generator itself lagged
 | A scan of all months took 270 ns a row. | It merged its slices by a storage key that the next operator discarded. | 27 ns |
 | It preferred 6,125 lookups, which took 1.1 s, to a scan of 0.15 s. | A lookup was priced as one seek, and makes one per slice. | It scans. |
 
+## The first load on 41 sites
+
+With 9e4a611e, three sites reached the history while the others still loaded accounts. Their first loads started no rewrite, for a reason that was logged only at the debug level, and loaded 8.6 million rows unsliced.
+The rewrite began 36 s later, had to move those rows, and kept all 164 loads waiting for 275 s. A load could not tell a slow start of that rewrite from an open migration, and gave up after 3 s or after one transient error.
+Now one load decides under a lock of the table, the others wait for it, and transient errors are retried and logged. That was not run on 41 sites.
+
 ## Converting an existing table
 
 The first rewrite gives the present month a slice. The rest is then closed and sealed in place, which frees its index and most of its bytes. Only then do further rewrites cut months off its newest end, a tenth of the table each.
 One rewrite for all months would store every document twice, and one per month would scan the remaining narrow rows 24 times. During these rewrites today's inserts keep their deferred claims, since both forms store them alike.
 
+One idle node converted c18afc5e's 5 million postings after `--finalize`, at a load average of 40 to 90. The count and sums were the same afterwards.
+
+| Step | Time | The store, MB |
+|---|---|---|
+| The present month's slice | 62 s | From 310 to 341 |
+| Sealing and closing the rest | 35 s | 78 |
+| Cutting all 24 months in one rewrite, as a first version did below 256 MiB | About 4 minutes, of which 78 s copied and the rest deleted | Up to 882 |
+
+A moved row costs eleven times its sealed size until its copy is sealed and its deleted version is collected. So a cut now moves a tenth of the sealed table at any size, and a twentieth if it has documents.
+
 ## Not done
 
-- The checksum pass of a rewrite scans every slice whose rows moved.
+- Every pass of a cut locks, decodes and checksums the whole remaining slice, though it moves a tenth of it. Choosing the rows at a snapshot would save most of that.
+- `drop_slices` and other changes wait for a cut that has begun to delete.
+- Keys that are not integers, such as time-ordered UUIDs, get no prediction, so their load writes directory entries and needs the closing pass.
+- A load costs 21 µs per row over three copies, against a target of 10. The log has about five times the bytes of the sealed rows, and each copy encodes its segments again. The gateway could encode them once, for the log too.
+- A table without the form of a history keeps the documents of its `INSERT`s with the narrow columns, until the allocator cuts them off.

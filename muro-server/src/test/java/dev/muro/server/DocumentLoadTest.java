@@ -3,6 +3,12 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.common.Bytes;
+import dev.muro.schema.store.SystemKeys;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
+import dev.muro.txn.api.ReadRequest;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +53,31 @@ class DocumentLoadTest extends ClusterTestBase {
     assertThat(
             executeSql("SELECT count(DISTINCT number), min(length(body)), count(body) FROM deeds"))
         .containsExactly("6000|3000|6000");
+  }
+
+  /**
+   * The test holds the lock of a load whose rewrite takes longer to start than a load waits for a
+   * migration.
+   */
+  @Test
+  void loadWaitsForTheLoadThatLaysOutItsTable() throws Exception {
+    executeSql("CREATE TABLE titles (id int PRIMARY KEY, body text)");
+    MuroNode node = cluster.getNode(3);
+    KvTransaction holder = node.getClient().begin(KvClient.ANY_SCHEMA_VERSION, null);
+    Bytes key = SystemKeys.createFirstLoadKey(node.getCatalog().getTable("titles").id());
+    holder.read(List.of(new ReadRequest.Get(key)), true, ReadMode.EXPLICIT).get();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      Future<Long> load = executor.submit(() -> copyRows(1, "titles", 0, ""));
+      try {
+        assertThatThrownBy(() -> load.get(3500, TimeUnit.MILLISECONDS))
+            .isInstanceOf(TimeoutException.class);
+      } finally {
+        holder.rollback();
+      }
+      assertThat(load.get()).isEqualTo(ROW_COUNT);
+    }
+
+    assertThat(listRewrites("titles")).containsExactly("finished|0");
   }
 
   @Test

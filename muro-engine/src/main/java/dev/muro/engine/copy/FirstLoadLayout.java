@@ -21,10 +21,12 @@ import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.Values;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -52,8 +54,15 @@ public final class FirstLoadLayout {
 
   private static final int POLLS_PER_MAJORITY_CHECK = 100;
 
-  /** Outlasts the parallel loads that are about to wait too, and single schema changes. */
+  /** Outlasts the parallel loads that are about to wait too, and short schema changes. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Covers a few wide-area round trips. */
+  private static final Duration MIN_LOCK_TIMEOUT = Duration.ofMillis(500);
+
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final Set<SqlState> TRANSIENT_STATES =
+      Set.of(SqlState.SERIALIZATION_FAILURE, SqlState.CANNOT_CONNECT_NOW);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -113,9 +122,11 @@ public final class FirstLoadLayout {
     }
     try {
       LayoutPolicy policy =
-          !table.layout().isFragmented() && !table.isBeingRewritten() && isEmpty(table)
-              ? Futures.await(policySource.get())
-              : new LayoutPolicy(false, false);
+          callWithRetries(
+              () ->
+                  !table.layout().isFragmented() && !table.isBeingRewritten() && isEmpty(table)
+                      ? Futures.await(policySource.get())
+                      : new LayoutPolicy(false, false));
       LayoutChange.Fragment change = policy.slicesHistories() ? sliced : separated;
       // The rewrite of a parallel load would otherwise wait for this one, and then fail it.
       if ((policy.allowsChanges() && !change.equals(unchanged)) || isRewriting(table.name())) {
@@ -126,15 +137,18 @@ public final class FirstLoadLayout {
       return null;
     } catch (MuroException e) {
       CancellationScope.checkCancellation();
-      LOG.debug("A load keeps its table's layout after SQLSTATE {}", e.getSqlState());
+      logFailure(table.name(), e);
       return null;
     }
   }
 
   private boolean isEmpty(TableDescriptor table) {
+    Span rows = table.getClusteredIndex().getSpan();
+    // An adaptive snapshot can restart when it reaches the groups of other sites.
     try (KvSnapshot snapshot =
-        store.getClient().beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
-      for (Span span = table.getClusteredIndex().getSpan(); span != null; ) {
+        Futures.await(
+            store.getClient().beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, List.of(rows)))) {
+      for (Span span = rows; span != null; ) {
         ReadResult result =
             Futures.await(
                     snapshot.read(List.of(new ReadRequest.Scan(span, false, 1, Integer.MAX_VALUE))))
@@ -167,18 +181,19 @@ public final class FirstLoadLayout {
    * applies its own. The caller holds no catalog.
    */
   public void applyLayout(LayoutChange.Fragment change, Catalog planned) {
-    try {
-      if (!isRewriting(change.tableName())
-          && !change.equals(LayoutChange.Fragment.of(planned.getTable(change.tableName())))) {
-        awaitOtherTransactions(change.tableName());
-        Futures.await(rewrites.startRewrite(change, planned, REASON));
-      }
-    } catch (MuroException e) {
-      LOG.debug("A load has started no rewrite after SQLSTATE {}", e.getSqlState());
-      CancellationScope.checkCancellation();
-      store.refreshCache();
-    }
     long deadlineNanos = environment.clock().getMonotonicNanos() + REWRITE_TIMEOUT.toNanos();
+    if (!change.equals(LayoutChange.Fragment.of(planned.getTable(change.tableName())))) {
+      KvTransaction lockHolder = store.getClient().begin(KvClient.ANY_SCHEMA_VERSION, null);
+      try {
+        startRewriteUnderLock(change, planned, lockHolder, deadlineNanos);
+      } catch (MuroException e) {
+        CancellationScope.checkCancellation();
+        logFailure(change.tableName(), e);
+        store.refreshCache();
+      } finally {
+        lockHolder.rollback();
+      }
+    }
     for (int poll = 1; environment.clock().getMonotonicNanos() < deadlineNanos; poll++) {
       RewriteJob job = findRewrite(change.tableName()).orElse(null);
       if (job == null) {
@@ -196,16 +211,80 @@ public final class FirstLoadLayout {
     }
   }
 
+  /**
+   * Starting a rewrite can take long on a busy cluster. Without the lock, parallel loads would take
+   * it for an open migration, and fill the table in its old layout.
+   */
+  private void startRewriteUnderLock(
+      LayoutChange.Fragment change, Catalog planned, KvTransaction lockHolder, long deadlineNanos) {
+    TableDescriptor table = planned.getTable(change.tableName());
+    long startNanos = environment.clock().getMonotonicNanos();
+    CompletableFuture<?> lock =
+        lockHolder.read(
+            List.of(new ReadRequest.Get(SystemKeys.createFirstLoadKey(table.id()))),
+            /* forUpdate= */ true,
+            ReadMode.EXPLICIT);
+    while (!lock.isDone()) {
+      CancellationScope.checkCancellation();
+      if (isRewriting(table.name()) || environment.clock().getMonotonicNanos() >= deadlineNanos) {
+        return;
+      }
+      var _ = Timers.awaitSuccess(environment, lock, POLL_INTERVAL);
+    }
+    var _ = Futures.await(lock);
+    // An earlier holder has already waited for the open transactions.
+    Duration timeout =
+        Collections.max(
+            List.of(
+                MIN_LOCK_TIMEOUT,
+                LOCK_TIMEOUT.minusNanos(environment.clock().getMonotonicNanos() - startNanos)));
+    var _ =
+        callWithRetries(
+            () -> {
+              store.refreshCache();
+              if (isRewriting(table.name())
+                  || !change.hasSameMeaning(planned, store.getCache().getCatalog())
+                  || !isEmpty(table)) {
+                return false;
+              }
+              awaitOtherTransactions(table.name(), timeout);
+              var _ = Futures.await(rewrites.startRewrite(change, planned, REASON));
+              return true;
+            });
+  }
+
+  /** Groups are split and moved while the table's parents are loaded. */
+  private static <T> T callWithRetries(Supplier<T> attempt) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attempt.get();
+      } catch (MuroException e) {
+        CancellationScope.checkCancellation();
+        if (attemptCount == MAX_ATTEMPT_COUNT || !TRANSIENT_STATES.contains(e.getSqlState())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void logFailure(String tableName, MuroException failure) {
+    LOG.info(
+        "A load has not laid out table {}, after SQLSTATE {}: {}",
+        tableName,
+        failure.getSqlState().getCode(),
+        failure.getMessage());
+  }
+
   /** Fails with 55P03 if a rewrite would abort an open writer, or wait for an open migration. */
-  private void awaitOtherTransactions(String tableName) {
+  private void awaitOtherTransactions(String tableName, Duration timeout) {
     KvTransaction probe = store.getClient().begin(KvClient.ANY_SCHEMA_VERSION, null);
     try {
       List<Span> spans = store.getCache().getCatalog().getTable(tableName).listSpans();
-      rewrites.getOpenWriters().awaitWriters(spans, probe, LOCK_TIMEOUT);
+      rewrites.getOpenWriters().awaitWriters(spans, probe, timeout);
       if (!Timers.awaitSuccess(
           environment,
           probe.readForUpdate(List.of(new ReadRequest.Get(SystemKeys.CATALOG))),
-          LOCK_TIMEOUT)) {
+          timeout)) {
         throw new MuroException(SqlState.LOCK_NOT_AVAILABLE, "the catalog is locked");
       }
     } finally {

@@ -196,8 +196,10 @@ public final class SliceMaintainer {
       }
       long sizeBytes = estimateSize(keySpaceIds);
       if (sizeBytes >= limits.minClosedBytes() && services.rewrites().haveDisksSpareSpace()) {
+        // A moved document takes room twice more, as its copy and as its deleted version.
+        int divisor = layout.columnGroups().size() > 1 ? 2 * CUT_DIVISOR : CUT_DIVISOR;
         long maxMovedBytes =
-            Math.max(limits.minHistoryBytes(), estimateSize(layout.listKeySpaces()) / CUT_DIVISOR);
+            Math.max(limits.minClosedBytes(), estimateSize(layout.listKeySpaces()) / divisor);
         LayoutChange change =
             new SliceCut(
                     table,

@@ -85,6 +85,13 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("view " + (viewName.hashCode() & 0xffff)));
   }
 
+  /**
+   * Returns the key that the load locks which lays out the table {@code tableId}. It has no value.
+   */
+  public static Bytes createFirstLoadKey(int tableId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("first load " + tableId));
+  }
+
   /** Returns the key of the unspent join token whose secret has {@code secretHash}. */
   public static Bytes createJoinTokenKey(Bytes secretHash) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("join ").concat(secretHash));
