@@ -85,6 +85,22 @@ class StandbyMirrorTest {
     assertThat(fixture.findLeader(HOME_ACCOUNT)).isEqualTo(isLost ? HOME_LEADER : STANDBY);
   }
 
+  @Test
+  void leadershipReturnsOnlyToAWarmNode() {
+    WarmUpState state = cluster.getSimulation().getNode(HOME_LEADER).getControls().warmUp();
+    runPeak(HOME_LEADER);
+    state.beginCompiling();
+    pauseNode(HOME_LEADER, Duration.ofSeconds(4));
+    runCommits(HOME_NEIGHBOR);
+    assertThat(fixture.findLeader(HOME_ACCOUNT)).isEqualTo(STANDBY);
+
+    state.endCompiling();
+    cluster.runFor(Duration.ofSeconds(1));
+    runCommits(HOME_NEIGHBOR);
+
+    assertThat(fixture.findLeader(HOME_ACCOUNT)).isEqualTo(HOME_LEADER);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void nodeThatReturnsIsColdOnlyDuringAPeak(boolean isPeak) {
@@ -134,13 +150,13 @@ class StandbyMirrorTest {
     cluster.getSimulation().getNode(node).resume();
   }
 
-  /** Commits 500 deletions of absent keys a second for 1.2 s. */
+  /** Commits 1,000 deletions of absent keys a second for 1.2 s. */
   private void runCommits(NodeId gateway) {
-    for (int count = 0; count < 600; count++) {
+    for (int count = 0; count < 1200; count++) {
       KvTransaction deletion = cluster.getClient(gateway).begin(1, null);
       deletion.delete(BankKeys.encodeLedgerKey(HOME_ACCOUNT, ++deletionCount));
       var _ = deletion.commit();
-      cluster.runFor(Duration.ofMillis(2));
+      cluster.runFor(Duration.ofMillis(1));
     }
   }
 

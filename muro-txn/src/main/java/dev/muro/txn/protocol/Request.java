@@ -218,8 +218,12 @@ public sealed interface Request {
     }
   }
 
-  /** A replica's node asks the leader of {@code groups} for closed timestamps and read leases. */
-  record Poll(long incarnation, List<GroupId> groups) implements Request {}
+  /**
+   * A replica's node asks the leader of {@code groups} for closed timestamps and read leases.
+   *
+   * @param isCold see {@link dev.muro.common.resource.WarmUpState}
+   */
+  record Poll(long incarnation, List<GroupId> groups, @AddedField boolean isCold) implements Request {}
 
   /** A leader takes back a read lease for {@code keys}, or for all keys if there are none. */
   record RevokeReadLease(GroupId group, List<Bytes> keys) implements Request {}

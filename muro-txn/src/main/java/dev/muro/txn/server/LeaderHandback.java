@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderHandback {
   /** At a lower rate, the clients lose only a round trip while the allocator decides. */
   private static final long MIN_COMMITS_PER_TICK =
-      300 * Timeouts.TICK_NANOS / (1000 * Timeouts.MILLISECOND);
+      600 * Timeouts.TICK_NANOS / (1000 * Timeouts.MILLISECOND);
 
   /** Above a half, since the commits of this node's own sessions are not counted. */
   private static final double MIN_COMMIT_SHARE = 0.67;
@@ -44,16 +44,16 @@ final class LeaderHandback {
   }
 
   void runTick() {
+    predecessor =
+        group.replica().isLeader()
+            ? reports.findLostPredecessor(group.replica().getDescriptor())
+            : null;
     if (predecessor != null
         && predecessorSiteCommitCount >= MIN_COMMITS_PER_TICK
         && predecessorSiteCommitCount >= MIN_COMMIT_SHARE * commitCount
         && group.replica().tryTransferLeadership(predecessor, previousTickIndex)) {
       reports.forgetPredecessor(group.getGroupId());
     }
-    predecessor =
-        group.replica().isLeader()
-            ? reports.findLostPredecessor(group.replica().getDescriptor())
-            : null;
     commitCount = 0;
     predecessorSiteCommitCount = 0;
     previousTickIndex = group.replica().getAppliedIndex();

@@ -1,5 +1,7 @@
 package dev.muro.txn.server.read;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterFeature;
 import dev.muro.common.GroupId;
@@ -49,6 +51,7 @@ public final class StandbyReports {
 
   private final NodeServices node;
   private final Map<GroupId, Predecessor> predecessors = new HashMap<>();
+  private final Set<NodeId> coldFollowers = new HashSet<>();
 
   StandbyReports(NodeServices node) {
     this.node = node;
@@ -128,7 +131,7 @@ public final class StandbyReports {
   }
 
   /**
-   * Returns the voter at the site of a node that has failed or restarted while it led a peak of
+   * Returns the warm voter at the site of a node that has failed or restarted while it led a peak of
    * {@code group}, or null.
    */
   public @Nullable NodeId findLostPredecessor(GroupDescriptor group) {
@@ -137,9 +140,17 @@ public final class StandbyReports {
       return null;
     }
     return group.voters().stream()
-        .filter(voter -> isInSiteOf(predecessor, voter))
+        .filter(voter -> isInSiteOf(predecessor, voter) && !coldFollowers.contains(voter))
         .findFirst()
         .orElse(null);
+  }
+
+  public void recordFollowerState(NodeId follower, boolean isCold) {
+    if (isCold) {
+      coldFollowers.add(follower);
+    } else {
+      coldFollowers.remove(follower);
+    }
   }
 
   public void forgetPredecessor(GroupId groupId) {
