@@ -1,5 +1,6 @@
 package dev.muro.cli;
 
+import dev.muro.common.ThreadClass;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
@@ -122,10 +123,12 @@ final class NodeCommand implements Callable<Integer> {
     if (!hasWarmPeer) {
       state.removeSessionLimit();
     }
+    ThreadClass.setDemotesNewThreads(true);
     new CodeWarmUp(
             maxCompileTime,
             () -> !hasWarmPeer && node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
         .runWorkload(directory);
+    ThreadClass.setDemotesNewThreads(false);
     pageLoader.join();
     state.endCompiling();
     while (state.isCold()) {

@@ -51,7 +51,9 @@ public final class StandbyReports {
 
   private final NodeServices node;
   private final Map<GroupId, Predecessor> predecessors = new HashMap<>();
-  private final Set<NodeId> coldFollowers = new HashSet<>();
+
+  /** The nodes that have reported so since they were last unreachable. */
+  private final Set<NodeId> warmFollowers = new HashSet<>();
 
   StandbyReports(NodeServices node) {
     this.node = node;
@@ -122,6 +124,7 @@ public final class StandbyReports {
   }
 
   void runTick() {
+    warmFollowers.removeIf(follower -> !node.isReachable(follower));
     predecessors.values().removeIf(each -> node.getMonotonicNanos() >= each.expiryNanos());
     predecessors.replaceAll(
         (_, each) ->
@@ -140,16 +143,16 @@ public final class StandbyReports {
       return null;
     }
     return group.voters().stream()
-        .filter(voter -> isInSiteOf(predecessor, voter) && !coldFollowers.contains(voter))
+        .filter(voter -> isInSiteOf(predecessor, voter) && warmFollowers.contains(voter))
         .findFirst()
         .orElse(null);
   }
 
   public void recordFollowerState(NodeId follower, boolean isCold) {
     if (isCold) {
-      coldFollowers.add(follower);
+      warmFollowers.remove(follower);
     } else {
-      coldFollowers.remove(follower);
+      warmFollowers.add(follower);
     }
   }
 
