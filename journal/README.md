@@ -128,6 +128,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Audits beside the tellers](audits-beside-tellers.md)
 - [Background work beside the tellers](background-budget.md)
 - [Warming up a node's code](code-warm-up.md)
+- [Warm nodes: failover, return and restarts at the peak](warm-nodes.md)
 - [Reads on the session's thread](direct-reads.md)
 - [Halted cores and the tail](idle-polling.md)
 - [Key layout, hints and schema fences](key-layout-and-hints.md)

@@ -71,6 +71,28 @@ About half of a write's time is misses of the processor's cache. Two changes add
 | A first pass over each batch loads its pages, so that their misses overlap | Removed. With 20 transfers per batch it took 11.5 to 12 µs for the first 640 bytes of each page, and 13 for whole pages, against 14 to 15.5. Reads, which it does not change, were 14% faster in that run too. |
 | A hash table from keys to pages | Not built. The searches that it would replace are 14% of the time. |
 
+## Tails or seeks
+
+Once past months were column segments, "last ten" could do without tails. `TailBenchmark` has 24 sealed months and an open one, with 68 postings per account.
+These are CPU times of one thread on a shared machine, in two rounds:
+
+| | µs |
+|---|---|
+| Seeks: the open month's index and rows, and then the newest segments | 45, 41 |
+| A resident tail | 1.6, 1.1 |
+| Loading one account's tail | 15, 14, so 10 s for a region instead of 29 |
+
+**Both stay: the seeks as the miss of a tail.** They make a cold node safe. At the peak's 3,600 such reads a second, they cost 0.15 cores (computed), and the [standby](warm-nodes.md) that collapsed without slices missed one operation.
+Tails earn their code in two places. A mirror has no segments, so each of its reads would be a call to the leader, for another 0.13 cores (computed). And a seek reads about five pages, any of which can be
+evicted: that happened by itself in the benchmark's third round. Seeks with evicted files were not timed.
+
+I had taken cold tails for the cause of the slow reads after a change of the slices. A profile showed operators instead: a rewrite of the bounds leaves copies of rows in other slices' key spaces, so it had turned tails off.
+Those reads then made whole months resident, since a span's size was estimated from its segments, at a fifth of its pages. Each source of a shape now has its range of sort keys, and ignores other rows.
+
+Carrying loaded tails over to the new shape was designed, and not built. A cache would have to prove that a new key space was empty until it watched it, which a mirror cannot. A reload costs 10 s of background time a month.
+
+The cache loads that ran for minutes after a load had no loop as their cause: a standby builds two regions' tails, at 29 s each and in the time that it has left.
+
 ## Reads and the node loop
 
 - The connections of neighbors' calls move to a thread of their own after their hello. With its mirror off, a neighbor's read took about 45 µs there, at 2,700 a second.
@@ -83,9 +105,7 @@ About half of a write's time is misses of the processor's cache. Two changes add
 
 - **Two containers remain:** pages for whole spans, and the ring for recent results, with its cached scans for the operators and for writers. One cache of sparse and complete pages would delete the ring, but needs eviction by entry.
   So far the ring only gives its memory to the spans when they lack some. That was not measured at full size.
-- **A restart loads the tails again,** for 29 s of CPU time, or about 150 s at the budget of a saturated node. Writing the pages to a file at a clean stop would avoid that.
-- **A new or closed slice changes the shape,** so all tails are loaded again. Cold tails over slices gave a read p99 of about 2 s for 5 to 10 s on one node, and the cause is not profiled.
-  On `deep` with slices, dfad5e29 missed over 40% of the operations. A rewrite never ended there, which probably suspended the tails, so tails over slices are not yet measured at full size.
+- **A restart, and a new or closed slice, load the tails again.** A third of that load renders the keys of old months that no tail needs.
 - **A read that meets a pending write does not use the tail.** In a sliced table it runs as operators.
 - **Only read programs ask for tails,** so a query in a transaction block, or one that computes a string, still reads the index and the rows.
 - **A remote read costs its gateway as much as before.** Its time is spread over wake-ups, TLS and system calls.

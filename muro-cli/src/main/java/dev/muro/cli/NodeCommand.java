@@ -1,6 +1,5 @@
 package dev.muro.cli;
 
-import dev.muro.common.ThreadClass;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
@@ -8,6 +7,7 @@ import dev.muro.cli.warmup.CodeWarmUp;
 import dev.muro.common.CompilerDeferral;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
+import dev.muro.common.ThreadClass;
 import dev.muro.common.resource.WarmUpState;
 import dev.muro.server.AsyncLogStream;
 import dev.muro.server.DataDirectory;

@@ -223,7 +223,8 @@ public sealed interface Request {
    *
    * @param isCold see {@link dev.muro.common.resource.WarmUpState}
    */
-  record Poll(long incarnation, List<GroupId> groups, @AddedField boolean isCold) implements Request {}
+  record Poll(long incarnation, List<GroupId> groups, @AddedField boolean isCold)
+      implements Request {}
 
   /** A leader takes back a read lease for {@code keys}, or for all keys if there are none. */
   record RevokeReadLease(GroupId group, List<Bytes> keys) implements Request {}

@@ -1,7 +1,5 @@
 package dev.muro.txn.server.read;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterFeature;
 import dev.muro.common.GroupId;
@@ -17,7 +15,9 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.mirror.MirrorFeeds;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -134,8 +134,8 @@ public final class StandbyReports {
   }
 
   /**
-   * Returns the warm voter at the site of a node that has failed or restarted while it led a peak of
-   * {@code group}, or null.
+   * Returns the warm voter at the site of a node that has failed or restarted while it led a peak
+   * of {@code group}, or null.
    */
   public @Nullable NodeId findLostPredecessor(GroupDescriptor group) {
     Predecessor predecessor = predecessors.get(group.groupId());

@@ -1,0 +1,96 @@
+# Warm nodes
+
+## Problem
+
+An election takes a second, but the node that took over was cold, and saturation starved the work that would have warmed it. On `deep` at 20,400 operations/s, 15b164a7 missed 15% of an `outage`
+on a quiet machine. In a rolling restart, it answered 2,000 to 5,000 of 22,000 operations a second from the hot site's turn to the end of the run.
+
+Unless stated, the figures here are single runs on a shared machine with a load average of 40 to 100. The nodes had their own cores, but the client did not, and its own lag had a p99 of 20 ms.
+So the misses and the stalls of seconds are meaningful, and the latencies are not. Every answer was right.
+
+    bin/muro bench outage --dir D --profile deep --ids scattered --hot-site r01 --seconds 132 --outage-seconds 30 --min-warm-up-seconds 45
+
+## The loss of the site
+
+| Build | Audits | Missed | Other sites served again after | The standby |
+|---|---|---|---|---|
+| Standby mirrors, without slices | No | 353,000 in 40 s | 39 s | Answered 9,000 to 15,000/s. It had no time to build the hot region's tails, and their misses took 41% of its session thread and a thread pool. |
+| The same with slices | Yes | 1 | 32 s | Had no backlog after 5 s. Its loops later stalled twice, for 1.0 and 0.5 s. The first stall coincides with a profiler's detachment, and the second has no known cause. |
+| 13c3326d, without a profiler | Yes | 1 | 1.95 s | The same without stalls. Its session loops' delay had a p99 of 3 ms. |
+
+So **a cheap miss matters more than any preparation**: see [tails or seeks](resident-tails.md#tails-or-seeks). The gain of standby mirrors by themselves was not measured.
+In the second run, the standby's neighbor had 36 misses in 600,000 reads of its mirrors. A mirror that starts empty had 12,700 a second [before](failover-at-the-peak.md).
+
+| Option for the standby's neighbor | Verdict |
+|---|---|
+| Copy faster after the failover | 520 MB cost both nodes seconds of CPU time while they drain the backlog. |
+| A second replica in each site | A third more disk and apply work, all year. |
+| **A mirror of the follower, without a lease** | Chosen. It costs a batch every 62 ms, and only while the leader reports a peak. The elected follower keeps the feed, so its first batch grants the lease. |
+
+## The return
+
+Each step removed one cause, and showed the next.
+
+| State | Result | Cause |
+|---|---|---|
+| The clients return after 3 s of answers | 129,000 missed, without slices | The allocator needed 5 s to move the leader. The target had stored the log but not applied it, so the group then had no leader for 3 s. |
+| A transfer waits for the applied index. The returning nodes are cold until they have caught up. The interim leader hands back by itself. | 0 missed; the slowest took 2.4 s | The neighbor counted as warm before its first load had begun, and chunks of 96 KiB gave 18 MB/s. |
+| A minimum of 6 s, and chunks of 512 KiB | The clients returned after 13 s, with a read p99 of 0.3 s. **Four seconds later the allocator moved the leader away again**, for 10 s; the slowest operation took 4.0 s. | Its sample window still named the substitute. The backlog's remote requests then drew two other regions' leaders to the hot site, and 3,200 of their operations missed. |
+| The allocator keeps a leader where the newest samples are | Not run on `deep`. `AllocationSearchTest` reproduces the reversal. | |
+
+The handback is a second control loop beside the allocator, and it misfired twice: by that reversal, and by returning a quiet region to a cold node after a burst of cross-region commits.
+It now needs a lost predecessor, a peak, a warm target and 600 commits/s, and happens once. Speeding up the allocator instead would leave about 2 s for its three stages of reports.
+
+The benchmark's health check now waits for `/ready` before it sends clients back, as the manual asks of a load balancer. Part of the gain comes from that change of the client.
+
+## Restarts
+
+Clients that came back at once ended the warm-up with their 201st statement, and saturated the interpreter.
+
+| Option | Verdict |
+|---|---|
+| Only `/ready` | Drivers with a list of hosts do not ask it. |
+| Refuse all sessions | It locks operators out, and prolongs the outage when all nodes start. |
+| **16 sessions while cold, if another node is warm** | Chosen. |
+| Store the list of resident spans | Not built. A leader's reports to its predecessor also cover a pause and an empty disk. |
+
+One node of a two-node site leaves the other with the whole peak, and without the leader it can only forward it. So a rolling restart takes a busy site of up to three nodes as a whole.
+The *small cluster* has five nodes that share four cores, 30,000 accounts and 5,000 operations/s. Its nodes use only the first compiler, and their warm-up reaches a limit of 10 s before its first transaction.
+There, a rolling restart missed nothing. The read p99 was 0.8 to 1.5 s in the 10 s after each move of the clients, against a target of 100 ms. **It was not run at the real peak.**
+
+| Change of the warm-up | Result on two cores |
+|---|---|
+| The heap's pages are touched beside it, not before | Warm after 47 s instead of 58. The target is 30 s. |
+| The scratch loops are not real-time | 1.3% of the real loop's probes waited over 1 ms, instead of 8.7%. |
+
+The compilers take 30 to 35 s of CPU time, the scratch cluster and its clients about 50, and the warm-up still ends at its limit. Reaching 30 s needs stored compiled code, or less inlining.
+
+## Other faults
+
+| Fault | Result |
+|---|---|
+| The hot site loses its mirror's node, on `deep` | 1 missed. The leader's node alone answered 22,000/s, with a read median of 120 to 230 ms for 20 s, and of 1 to 2 s for 20 s after the other's start. |
+| It loses its leader's node, which returns empty, on the small cluster | 0 missed. The survivor failed `/ready`, so the clients left after 1.0 s. Other sites were served after 2.1 s, and the clients had home latency after 6 s. They returned 20 s after the node; the slowest operation then took 2.5 s. |
+| It is paused 3 s after the standby's own restart without a warm-up, on the small cluster | 1 missed. Other sites were served after 4.3 s, and reads had home latency after 8 s. The clients returned 7 s after the site. |
+
+In the first case, the lost node held the site's read lease of `products`. A tenth of the reads therefore left the site, and later went to the cold node, which probably explains both periods. Nothing moves that lease yet.
+
+## Hints
+
+Hints for other regions were to name only the group. That was not built: a cross-region transfer needs the remote account's whole key at its gateway, so it would take another wide-area round trip.
+For 30 million accounts, these would save memory without that cost (computed):
+
+| Change | Saves of about 500 MB |
+|---|---|
+| The hint of an IBAN is the account number | 115 MB |
+| A retrieval structure with 6 bits of fingerprint, in place of buckets with 16 | 110 MB |
+
+Both change a stored format. With cheap misses of tails, a node no longer needs that memory to survive a failover.
+
+## What remains
+
+- The figures of a quiet machine, `restart` at the real peak, and a slow disk at the standby.
+- An election and a graceful stop choose the nearest voter, even if it is cold. So does a read lease.
+- A quiet region's leader that leaves in a restart returns only through the allocator, which may prefer the hot site.
+- The cache of recent results and the resident spans are still two caches. Mirrors exchange the former's scans, so one cache changes the protocol.
+- A history without slices still has the slow misses of the first run.
