@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.planner.shipping.SiteCopyReads;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DumpedPlacement;
 import dev.muro.common.ClusterTopology;
@@ -90,6 +91,7 @@ public final class QueryEngine implements AutoCloseable {
   private final ExecutionLimits limits;
   private final TaskService tasks;
   private final ReadShipper shipper;
+private final SiteCopyReads siteCopies;
   private final DeltaColumns deltaColumns = new DeltaColumns();
   private final Function<Supplier<Catalog>, SequenceAccess> sequences;
   private volatile RoutineCache routineCache = new RoutineCache(Catalog.EMPTY);
@@ -117,7 +119,8 @@ public final class QueryEngine implements AutoCloseable {
     this.limits = limits;
     this.tasks = TaskService.start(node, sampler, limits);
     this.shipper = new ReadShipper(node, shippingTransport, layouts);
-    ShippedReadServer shippedReads =
+    this.siteCopies = new SiteCopyReads(node.topology(), node.nodeId(), layouts, costModels);
+ShippedReadServer shippedReads =
         new ShippedReadServer(
             node, tasks.getMemoryPool(), executor, shippingTransport::getMonotonicNanos);
     shippingTransport.serve(shippedReads::handleRequest);
@@ -241,8 +244,9 @@ public final class QueryEngine implements AutoCloseable {
   public ResultCursor executeOnOwnSnapshot(
       StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
     long schemaVersion = plan.getCatalog().version();
-    if (!plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) {
-      try (KvSnapshot snapshot = node.kvClient().beginAdaptiveSnapshot(schemaVersion)) {
+    // A fixed snapshot would wait for a lost leader whose rows the query may not need.
+    boolean usesCopies = siteCopies.prefersCopies(plan) && unreachablePeers.get().isEmpty();
+    if (!usesCopies && !plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) { try (KvSnapshot snapshot = siteCopies.measureRounds(plan, node.kvClient().beginAdaptiveSnapshot(schemaVersion))) {
 
         ReadShipper.LocalExecution local =
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);
@@ -265,6 +269,9 @@ public final class QueryEngine implements AutoCloseable {
         plan.getReadSpans().isEmpty() || plan.getOutput() == StatementPlan.Output.EXPLAIN
             ? node.kvClient().beginAdaptiveSnapshot(schemaVersion)
             : Futures.await(node.kvClient().beginFixedSnapshot(schemaVersion, plan.getReadSpans()));
+    if (usesCopies) {
+      siteCopies.prepareCopies(plan, snapshot);
+    }
     return createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, snapshot::close);
   }
 

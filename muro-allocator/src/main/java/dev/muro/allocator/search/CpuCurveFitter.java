@@ -42,8 +42,21 @@ final class CpuCurveFitter {
 
   private final Map<NodeId, Node> nodes = new TreeMap<>();
   private double periodSeconds;
-  private CpuCurves curves = CpuCurves.NONE;
+  private CpuCurves curves;
   private FittedCosts fittedCosts = FittedCosts.NONE;
+
+  /** Continues from the {@link #listSteadyPoints} of a predecessor. */
+  CpuCurveFitter(Map<NodeId, List<Point>> pointsByNode) {
+    curves = new CpuCurves(pointsByNode);
+    pointsByNode.forEach((id, points) -> points.forEach(point -> addSteadyPeriod(nodes.computeIfAbsent(id, _ -> new Node()), point)));
+  }
+
+  /** Returns the points of the nodes that have had a steady period. */
+  Map<NodeId, List<Point>> listSteadyPoints() {
+    Map<NodeId, List<Point>> pointsByNode = new TreeMap<>(curves.pointsByNode());
+    pointsByNode.keySet().removeIf(id -> !nodes.containsKey(id) || nodes.get(id).periodsByLevel.isEmpty());
+    return pointsByNode;
+  }
 
   FittedCosts getFittedCosts() {
     return fittedCosts;
@@ -88,15 +101,16 @@ final class CpuCurveFitter {
             .allMatch(
                 period ->
                     middle.computeLogDistance(period.workCores()) < Math.log(MAX_STEADY_RATIO))) {
-      long level = Math.round(Math.log(middle.workCores()) / Math.log(LEVEL_RATIO));
-      addBounded(
-          node.periodsByLevel.computeIfAbsent(level, _ -> new ArrayDeque<>()),
-          middle,
-          PERIODS_PER_LEVEL);
-    }
-    return node.periodsByLevel.isEmpty() && isUsable(last)
+      addSteadyPeriod(node, middle);
+}
+return node.periodsByLevel.isEmpty() && isUsable(last)
         ? List.of(last)
         : node.periodsByLevel.values().stream().map(CpuCurveFitter::findMedian).toList();
+  }
+
+  private static void addSteadyPeriod(Node node, Point period) {
+    long level = Math.round(Math.log(period.workCores()) / Math.log(LEVEL_RATIO));
+    addBounded(node.periodsByLevel.computeIfAbsent(level, _ -> new ArrayDeque<>()), period, PERIODS_PER_LEVEL);
   }
 
   private static boolean isUsable(Point point) {

@@ -26,7 +26,7 @@ final class MoveHistories {
 
   final SitePressure pressure = new SitePressure();
   final FileSystems fileSystems = new FileSystems();
-  final CpuCurveFitter cpuCurves = new CpuCurveFitter();
+  final CpuCurveFitter cpuCurves;
   final OriginCensus census = new OriginCensus();
   final SparseSamples sparseSamples = new SparseSamples();
 
@@ -39,6 +39,7 @@ final class MoveHistories {
   private double lastFailoverSeconds = Double.NEGATIVE_INFINITY;
 
   MoveHistories(SearchMemory memory, double nowSeconds) {
+cpuCurves = new CpuCurveFitter(memory.cpuPointsByNode());
     memory
         .groups()
         .forEach(
@@ -104,6 +105,6 @@ final class MoveHistories {
     histories.forEach((id, history) -> entries.put(id, history.saveEntry(seconds)));
     // Most groups of a large cluster are history that no request has placed.
     entries.values().removeIf(SearchMemory.Entry::isEmpty);
-    return new SearchMemory(entries);
+    return new SearchMemory(entries, cpuCurves.listSteadyPoints());
   }
 }

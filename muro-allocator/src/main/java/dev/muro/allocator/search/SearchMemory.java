@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.AddedField;
 import dev.muro.common.GroupId;
 import dev.muro.common.SiteId;
@@ -10,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of the groups' histories that is stored, so that a failover neither ends a back-off nor
- * forgets which rows a load has placed together.
+ * forgets which rows a load has placed together, or the nodes' measured CPU curves.
  */
-public record SearchMemory(Map<GroupId, Entry> groups) {
-  public static final SearchMemory EMPTY = new SearchMemory(Map.of());
+public record SearchMemory(Map<GroupId, Entry> groups, @AddedField Map<NodeId, List<CpuCurves.Point>> cpuPointsByNode) {
+  public static final SearchMemory EMPTY = new SearchMemory(Map.of(), Map.of());
 
   /**
    * One group's history. Its ages do not advance while it is stored, which can only prolong a
@@ -63,6 +64,6 @@ public record SearchMemory(Map<GroupId, Entry> groups) {
   public SearchMemory removeAddedFields() {
     Map<GroupId, Entry> entries = new TreeMap<>(groups);
     entries.replaceAll((_, entry) -> entry.removeAddedFields());
-    return new SearchMemory(entries);
+    return new SearchMemory(entries, Map.of());
   }
 }

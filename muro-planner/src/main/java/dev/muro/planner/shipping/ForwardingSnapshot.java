@@ -26,7 +26,7 @@ abstract class ForwardingSnapshot implements KvSnapshot {
   }
 
   @Override
-  public final void close() {
+  public void close() {
     delegate.close();
   }
 }

@@ -21,6 +21,10 @@ record SiteView(ClusterTopology topology, SiteId site) {
         || route.descriptor().readLeaseHolders().stream().anyMatch(this::containsNode);
   }
 
+  boolean hasCopy(GroupRoute route) {
+    return route.descriptor().voters().stream().anyMatch(this::containsNode);
+  }
+
   /** Returns how many of {@code rounds} leave the site. A scan counts at its start key. */
   int countTrips(Layout layout, List<WorkloadSample.ReadRound> rounds) {
     int tripCount = 0;

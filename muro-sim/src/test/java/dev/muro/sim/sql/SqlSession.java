@@ -1,5 +1,6 @@
 package dev.muro.sim.sql;
 
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,7 @@ final class SqlSession implements StatementContext {
   private EvaluationContext evaluation = BOOTSTRAP_EVALUATION;
   private boolean allowsStaleReads;
   private boolean triesDirectQuery;
+private PreparedStatement repeatedQuery;
   private Runnable earlierWait = () -> {};
   private final Cancellation cancellation = new Cancellation();
 
@@ -66,6 +68,15 @@ final class SqlSession implements StatementContext {
     SqlSession session = new SqlSession(node);
     session.triesDirectQuery = readOnly && statements.length == 1;
     return session.runWithReplays(readOnly, true, List.of(statements));
+  }
+
+  /** Returns executions of {@code query} in one session, which share its plan. They block. */
+  static Supplier<Result> openRepeatedQuery(SqlNode node, String query) {
+    SqlSession session = new SqlSession(node);
+    return () -> {
+ session.repeatedQuery = session.repeatedQuery == null ? session.prepareStatement(query) : session.repeatedQuery;
+ return session.runWithReplays(true, true, List.of(query));
+};
   }
 
   /** Executes {@code sql} with the privileges of the role {@code roleId}. Blocks. */
@@ -226,10 +237,7 @@ final class SqlSession implements StatementContext {
     earlierWait.run();
     if (triesDirectQuery) {
       PreparedStatement query =
-          engine.prepare(
-              SqlParser.parseWithText(statements.getFirst()).getFirst(),
-              List.of(),
-              SearchPath.DEFAULT);
+          prepareStatement(statements.getFirst());
       Catalog catalog = node.getCatalog();
       RowCollector rows = new RowCollector();
       if (query.tryExecuteDirectly(getEvaluationContext(), rows)) {
@@ -261,15 +269,18 @@ final class SqlSession implements StatementContext {
     }
   }
 
-  private Result executeStatements(
+  private PreparedStatement prepareStatement(String sql) {
+ return engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
+}
+
+private Result executeStatements(
       EngineTransaction transaction, List<String> statements, boolean confirmsRows) {
     Catalog catalog = null;
     List<Object[]> rows = new ArrayList<>();
     try {
       for (String sql : statements) {
-        PreparedStatement prepared =
-            engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
-        catalog = catalog == null ? node.getCatalog() : catalog;
+        PreparedStatement prepared = repeatedQuery != null ? repeatedQuery : prepareStatement(sql);
+catalog = catalog == null ? node.getCatalog() : catalog;
         try (StatementResult result = transaction.execute(prepared, this)) {
           for (Object[] row = result.fetchRow(); row != null; row = result.fetchRow()) {
             rows.add(row);
