@@ -78,4 +78,4 @@ So the limit is 2 GiB × √(1 + price of the spanning commits / a group's upkee
 
 - In a site of two to five nodes with separate disks, a region's documents stay on one node until its disk is full. They then move late, and in bulk.
 - With compactions, the busiest leader of `FullSizePlacementTest` has 1.44, 1.47 and 1.52 times the mean on seeds 1 to 3. The limit is 1.5, and the test runs seed 1.
-- The capacity and the nodes that a group has left are not stored, so a new allocator assumes whole disks for ten minutes.
+- The disks' capacity and the nodes that a group has left are not stored, so a new allocator assumes whole disks for ten minutes.

@@ -17,7 +17,7 @@ final class CompetingSites {
   /** Several spikes long. The copies of the sites stay as long. */
   static final double RETENTION_SECONDS = 900;
 
-  private record Spikes(PaybackRule.Evidence evidence, double lastSeconds) {}
+  private record Spikes(PaybackRule.Evidence evidence, double lastSeconds, boolean recurs) {}
 
   private final Map<SiteId, Double> lastBusiestSeconds = new TreeMap<>();
   private final Map<SiteId, Spikes> spikesBySite = new TreeMap<>();
@@ -91,9 +91,14 @@ final class CompetingSites {
     removedFollowers.addAll(followers);
   }
 
-  /** Returns how many of the home site's followers have lost their copies in this competition. */
-  int getRemovedCopyCount() {
-    return lastBusiestSeconds.size() > 1 ? removedFollowers.size() : 0;
+  /**
+   * Returns how many copies {@code site} must leave unused: those of the removed followers are
+   * reserved for sites whose spikes recur.
+   */
+  int getReservedCopyCount(SiteId site) {
+    Spikes spikes = spikesBySite.get(site);
+    boolean recurs = spikes != null && spikes.recurs();
+    return lastBusiestSeconds.size() > 1 && !recurs ? removedFollowers.size() : 0;
   }
 
   private void removeExpiredSites(double nowSeconds) {
@@ -114,7 +119,11 @@ final class CompetingSites {
             gain * times.elapsedSeconds()
                 + (earlier == null ? 0 : earlier.evidence().forgoneScore()),
             times.elapsedSeconds() + (earlier == null ? 0 : earlier.evidence().seconds()));
-    spikesBySite.put(site, new Spikes(sum, times.nowSeconds()));
+    boolean recurs =
+        earlier != null
+            && (earlier.recurs()
+                || times.nowSeconds() - earlier.lastSeconds() > times.windowSeconds());
+    spikesBySite.put(site, new Spikes(sum, times.nowSeconds(), recurs));
     return sum;
   }
 }

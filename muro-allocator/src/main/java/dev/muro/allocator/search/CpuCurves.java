@@ -21,15 +21,15 @@ public record CpuCurves(Map<NodeId, List<Point>> pointsByNode) {
 
   /**
    * What a request costs more at an idle node, as a multiple of its cost at a saturated one, until
-   * the nodes have been measured at several loads.
+   * the nodes have been measured at several loads. Also the highest fitted value: a node's constant
+   * work looks like a higher one, and overstates its capacity.
    */
-  private static final double DEFAULT_WAKE_RATIO = 2.5;
+  private static final double DEFAULT_WAKE_RATIO = 1.5;
 
   /** A ratio that is 1 from the default must explain an error of 5% in one point. */
   private static final double DEFAULT_RATIO_WEIGHT = 0.0025;
 
   private static final double WAKE_RATIO_STEP = 0.1;
-  private static final int WAKE_RATIO_STEP_COUNT = 50;
 
   /** Below this utilization, a node's timers and reports hide the shape of its curve. */
   private static final double MIN_FITTED_UTILIZATION = 0.25;
@@ -80,7 +80,7 @@ public record CpuCurves(Map<NodeId, List<Point>> pointsByNode) {
 
   /** Returns the wake ratio with which the points of each node agree best on its capacity. */
   double fitWakeRatio() {
-    return IntStream.rangeClosed(0, WAKE_RATIO_STEP_COUNT)
+    return IntStream.rangeClosed(0, (int) Math.round(DEFAULT_WAKE_RATIO / WAKE_RATIO_STEP))
         .mapToObj(step -> step * WAKE_RATIO_STEP)
         .min(Comparator.comparingDouble(this::sumSquaredErrors))
         .orElseThrow();

@@ -354,7 +354,8 @@ final class PlacementPlanner {
     // During and after an outage, displaced clients look like a part of their own.
     List<Fragmenter.Part> parts =
         round.cluster.hasUnavailableCopy(current)
-                || (history.hasProvenLeader() && history.hasRecentOutage())
+                || (history.hasProvenLeader()
+                    && (history.hasRecentOutage() || round.histories.hasRecentFailover()))
                 || !options.getGroup().traffic().isSignificant()
             ? List.of()
             : new Fragmenter(round.cluster, search, round.histories.census)
@@ -425,7 +426,8 @@ final class PlacementPlanner {
             || current.copies().containsAll(option.target().copies()))
         && !(isHealthy() && history.hasLostWith(option.target(), nowSeconds))
         && !isPostponedBySaturation(option.target())
-        && !isPostponedByRestart(option.target());
+        && !isPostponedByRestart(option.target())
+        && !(round.histories.hasRecentFailover() && isSpike(option.target()));
   }
 
   /** Requests or a load have placed the group, which a few heavy samples must not overrule. */

@@ -13,10 +13,7 @@ import java.util.stream.Stream;
  * then only transfer the leader. See journal/shared-rows.md.
  */
 final class SpikePlanner {
-  /**
-   * Bounds the copies, including the home followers that have been removed. Further sites use the
-   * nearest one.
-   */
+  /** Bounds the copies, including the reserved ones. Further sites use the nearest one. */
   private static final int MAX_COPY_COUNT = 6;
 
   /**
@@ -62,7 +59,7 @@ final class SpikePlanner {
     GroupOptions options = round.createOptions(recent);
     boolean exceedsMaxCopies =
         !current.copies().contains(busiest)
-            && current.copies().size() + history.competingSites.getRemovedCopyCount()
+            && current.copies().size() + history.competingSites.getReservedCopyCount(busiest)
                 >= MAX_COPY_COUNT;
     MoveOption option =
         options.evaluateTarget(
@@ -81,8 +78,10 @@ final class SpikePlanner {
         return due;
       }
     }
+    // A read lease would end the competition, which one window between two spikes cannot justify.
     return competes
-        ? Optional.of(options.findBestWithoutCopying()).filter(free -> free.gain() > 0)
+        ? Optional.of(options.findBestWithoutCopying())
+            .filter(free -> free.gain() > 0 && free.target().readLeaseSites().isEmpty())
         : Optional.empty();
   }
 

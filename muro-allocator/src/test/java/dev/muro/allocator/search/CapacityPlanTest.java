@@ -81,15 +81,18 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
 
   @Test
   void successorKeepsTheMeasurementsOfAnEarlierPeak() {
-    CpuCurves.Point busiest = cluster.getCpuCurves().pointsByNode().get(listRegionLeaders(3).getFirst()).getLast();
+    CpuCurves.Point busiest =
+        cluster.getCpuCurves().pointsByNode().get(listRegionLeaders(3).getFirst()).getLast();
 
     cluster.restartAllocator(true);
     runMeasured(60, createEvenLoad(OPERATIONS_PER_SECOND));
 
-    assertThat(cluster.getCpuCurves().pointsByNode().get(listRegionLeaders(3).getFirst())).endsWith(busiest);
+    assertThat(cluster.getCpuCurves().pointsByNode().get(listRegionLeaders(3).getFirst()))
+        .endsWith(busiest);
   }
 
-  @Test void unitCostsAreFittedToTheNodes() {
+  @Test
+  void unitCostsAreFittedToTheNodes() {
     FittedCosts costs =
         new FittedCosts(cluster.describeCluster(), cluster.getCpuCurves().computeCapacityCores());
     List<NodeId> nodes = cluster.topology.getNodesOf(HOT_SITE);

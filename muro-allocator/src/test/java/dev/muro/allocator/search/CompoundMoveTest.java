@@ -290,6 +290,21 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void backlogOfAReturnedSiteMovesNoOtherRegion() {
+    cluster.run(120, createEvenLoad(OPERATIONS_PER_SECOND));
+    cluster.loseSite(new SiteId(1));
+    cluster.run(20, createEvenLoad(OPERATIONS_PER_SECOND));
+    cluster.restoreSites();
+    List<Source> backlog = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+    backlog.add(createTellers(1, 4, 3 * OPERATIONS_PER_SECOND / SITE_COUNT));
+
+    for (int second = 0; second < 30; second++) {
+      cluster.run(1, second < 6 ? backlog : createEvenLoad(OPERATIONS_PER_SECOND));
+      assertThat(getRegionPlacement(4).leader()).as("second %d", second).isEqualTo(new SiteId(4));
+    }
+  }
+
+  @Test
   void pausedAllocatorOnlyProposes() {
     cluster.policy = cluster.policy.withPaused(true);
     assertThat(cluster.run(20, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
