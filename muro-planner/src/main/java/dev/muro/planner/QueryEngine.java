@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.planner.shipping.SiteCopyReads;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DumpedPlacement;
 import dev.muro.common.ClusterTopology;
@@ -34,6 +33,7 @@ import dev.muro.planner.shipping.RpcShippingTransport;
 import dev.muro.planner.shipping.ShippablePlan;
 import dev.muro.planner.shipping.ShippedReadServer;
 import dev.muro.planner.shipping.ShippingTransport;
+import dev.muro.planner.shipping.SiteCopyReads;
 import dev.muro.planner.statistics.StatisticsSource;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
@@ -91,7 +91,7 @@ public final class QueryEngine implements AutoCloseable {
   private final ExecutionLimits limits;
   private final TaskService tasks;
   private final ReadShipper shipper;
-private final SiteCopyReads siteCopies;
+  private final SiteCopyReads siteCopies;
   private final DeltaColumns deltaColumns = new DeltaColumns();
   private final Function<Supplier<Catalog>, SequenceAccess> sequences;
   private volatile RoutineCache routineCache = new RoutineCache(Catalog.EMPTY);
@@ -120,7 +120,7 @@ private final SiteCopyReads siteCopies;
     this.tasks = TaskService.start(node, sampler, limits);
     this.shipper = new ReadShipper(node, shippingTransport, layouts);
     this.siteCopies = new SiteCopyReads(node.topology(), node.nodeId(), layouts, costModels);
-ShippedReadServer shippedReads =
+    ShippedReadServer shippedReads =
         new ShippedReadServer(
             node, tasks.getMemoryPool(), executor, shippingTransport::getMonotonicNanos);
     shippingTransport.serve(shippedReads::handleRequest);
@@ -246,7 +246,12 @@ ShippedReadServer shippedReads =
     long schemaVersion = plan.getCatalog().version();
     // A fixed snapshot would wait for a lost leader whose rows the query may not need.
     boolean usesCopies = siteCopies.prefersCopies(plan) && unreachablePeers.get().isEmpty();
-    if (!usesCopies && !plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) { try (KvSnapshot snapshot = siteCopies.measureRounds(plan, node.kvClient().beginAdaptiveSnapshot(schemaVersion))) {
+    if (!usesCopies
+        && !plan.needsFixedSnapshot()
+        && !plan.isDistributed()
+        && !plan.getReadSpans().isEmpty()) {
+      try (KvSnapshot snapshot =
+          siteCopies.measureRounds(plan, node.kvClient().beginAdaptiveSnapshot(schemaVersion))) {
 
         ReadShipper.LocalExecution local =
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);

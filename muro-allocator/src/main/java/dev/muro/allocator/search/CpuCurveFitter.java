@@ -48,13 +48,18 @@ final class CpuCurveFitter {
   /** Continues from the {@link #listSteadyPoints} of a predecessor. */
   CpuCurveFitter(Map<NodeId, List<Point>> pointsByNode) {
     curves = new CpuCurves(pointsByNode);
-    pointsByNode.forEach((id, points) -> points.forEach(point -> addSteadyPeriod(nodes.computeIfAbsent(id, _ -> new Node()), point)));
+    pointsByNode.forEach(
+        (id, points) ->
+            points.forEach(
+                point -> addSteadyPeriod(nodes.computeIfAbsent(id, _ -> new Node()), point)));
   }
 
   /** Returns the points of the nodes that have had a steady period. */
   Map<NodeId, List<Point>> listSteadyPoints() {
     Map<NodeId, List<Point>> pointsByNode = new TreeMap<>(curves.pointsByNode());
-    pointsByNode.keySet().removeIf(id -> !nodes.containsKey(id) || nodes.get(id).periodsByLevel.isEmpty());
+    pointsByNode
+        .keySet()
+        .removeIf(id -> !nodes.containsKey(id) || nodes.get(id).periodsByLevel.isEmpty());
     return pointsByNode;
   }
 
@@ -102,15 +107,18 @@ final class CpuCurveFitter {
                 period ->
                     middle.computeLogDistance(period.workCores()) < Math.log(MAX_STEADY_RATIO))) {
       addSteadyPeriod(node, middle);
-}
-return node.periodsByLevel.isEmpty() && isUsable(last)
+    }
+    return node.periodsByLevel.isEmpty() && isUsable(last)
         ? List.of(last)
         : node.periodsByLevel.values().stream().map(CpuCurveFitter::findMedian).toList();
   }
 
   private static void addSteadyPeriod(Node node, Point period) {
     long level = Math.round(Math.log(period.workCores()) / Math.log(LEVEL_RATIO));
-    addBounded(node.periodsByLevel.computeIfAbsent(level, _ -> new ArrayDeque<>()), period, PERIODS_PER_LEVEL);
+    addBounded(
+        node.periodsByLevel.computeIfAbsent(level, _ -> new ArrayDeque<>()),
+        period,
+        PERIODS_PER_LEVEL);
   }
 
   private static boolean isUsable(Point point) {

@@ -39,7 +39,7 @@ final class MoveHistories {
   private double lastFailoverSeconds = Double.NEGATIVE_INFINITY;
 
   MoveHistories(SearchMemory memory, double nowSeconds) {
-cpuCurves = new CpuCurveFitter(memory.cpuPointsByNode());
+    cpuCurves = new CpuCurveFitter(memory.cpuPointsByNode());
     memory
         .groups()
         .forEach(

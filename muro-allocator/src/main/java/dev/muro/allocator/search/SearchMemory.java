@@ -1,8 +1,8 @@
 package dev.muro.allocator.search;
 
-import dev.muro.common.NodeId;
 import dev.muro.common.AddedField;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The part of the groups' histories that is stored, so that a failover neither ends a back-off nor
  * forgets which rows a load has placed together, or the nodes' measured CPU curves.
  */
-public record SearchMemory(Map<GroupId, Entry> groups, @AddedField Map<NodeId, List<CpuCurves.Point>> cpuPointsByNode) {
+public record SearchMemory(
+    Map<GroupId, Entry> groups, @AddedField Map<NodeId, List<CpuCurves.Point>> cpuPointsByNode) {
   public static final SearchMemory EMPTY = new SearchMemory(Map.of(), Map.of());
 
   /**

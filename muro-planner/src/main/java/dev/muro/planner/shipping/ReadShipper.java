@@ -211,7 +211,9 @@ public final class ReadShipper {
         rows.learnedHints().forEach(node.hints()::recordSuffix);
         node.kvClient().reportDelegatedReads(rows.rounds());
         recordSaving(leader, rows.rounds());
-if (delegate instanceof SiteCopyReads.MeasuredSnapshot measured) { measured.recordShipment(route, rows.rounds()); }
+        if (delegate instanceof SiteCopyReads.MeasuredSnapshot measured) {
+          measured.recordShipment(route, rows.rounds());
+        }
         throw new QueryShippedException(rows.encodedRows());
       }
       // The node may have restarted with an empty cache.

@@ -1,8 +1,6 @@
 package dev.muro.planner.shipping;
 
-import java.util.stream.Stream;
 import dev.muro.common.Bytes;
-import dev.muro.txn.api.WorkloadSample;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -16,6 +14,7 @@ import dev.muro.replica.Layout;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.WorkloadSample;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Finds the short queries that gain from the copies in the gateway's site. An adaptive snapshot
@@ -102,7 +102,8 @@ public final class SiteCopyReads {
     return reads;
   }
 
-  private Cost estimateRoundTrips(SiteId site, List<GroupRoute> routes) { CostModel model = costModels.get();
+  private Cost estimateRoundTrips(SiteId site, List<GroupRoute> routes) {
+    CostModel model = costModels.get();
     return Cost.ofParallel(
         routes.stream()
             .map(route -> model.estimateRoundTrip(site, topology.getSiteOf(route.leader()), 0, 0))
@@ -117,7 +118,8 @@ public final class SiteCopyReads {
     }
     double score =
         Objective.TRANSACTIONAL.computeScore(remoteRounds)
-            - Objective.TRANSACTIONAL.computeScore(estimateRoundTrips(localSite.site(), routes).times(2));
+            - Objective.TRANSACTIONAL.computeScore(
+                estimateRoundTrips(localSite.site(), routes).times(2));
     gains.compute(
         plan,
         (_, old) -> {
@@ -140,7 +142,9 @@ public final class SiteCopyReads {
 
     @Override
     public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-      addRound(localSite, requests.stream().map(request -> request.getReadSpan(ReadResult.EMPTY).start()));
+      addRound(
+          localSite,
+          requests.stream().map(request -> request.getReadSpan(ReadResult.EMPTY).start()));
       return delegate.read(requests);
     }
 
@@ -148,11 +152,20 @@ public final class SiteCopyReads {
     void recordShipment(GroupRoute target, List<WorkloadSample.ReadRound> rounds) {
       addRoundTrips(localSite, List.of(target));
       SiteView targetSite = SiteView.of(topology, target.leader());
-      rounds.forEach(round -> addRound(targetSite, Stream.concat(round.keys().stream(), round.spans().stream().map(Span::start))));
+      rounds.forEach(
+          round ->
+              addRound(
+                  targetSite,
+                  Stream.concat(round.keys().stream(), round.spans().stream().map(Span::start))));
     }
 
     private void addRound(SiteView reader, Stream<Bytes> keys) {
-      addRoundTrips(reader, keys.map(layouts.get()::locateKey).filter(route -> !reader.servesGroup(route)).distinct().toList());
+      addRoundTrips(
+          reader,
+          keys.map(layouts.get()::locateKey)
+              .filter(route -> !reader.servesGroup(route))
+              .distinct()
+              .toList());
     }
 
     private void addRoundTrips(SiteView reader, List<GroupRoute> routes) {
@@ -162,7 +175,7 @@ public final class SiteCopyReads {
       }
     }
 
-@Override
+    @Override
     public boolean confirmsReads() {
       return delegate.confirmsReads();
     }

@@ -1,6 +1,5 @@
 package dev.muro.sim.sql;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Runs whole transactions on a node's engine and replays them, as a PostgreSQL session does. */
@@ -54,7 +54,7 @@ final class SqlSession implements StatementContext {
   private EvaluationContext evaluation = BOOTSTRAP_EVALUATION;
   private boolean allowsStaleReads;
   private boolean triesDirectQuery;
-private PreparedStatement repeatedQuery;
+  private PreparedStatement repeatedQuery;
   private Runnable earlierWait = () -> {};
   private final Cancellation cancellation = new Cancellation();
 
@@ -74,9 +74,10 @@ private PreparedStatement repeatedQuery;
   static Supplier<Result> openRepeatedQuery(SqlNode node, String query) {
     SqlSession session = new SqlSession(node);
     return () -> {
- session.repeatedQuery = session.repeatedQuery == null ? session.prepareStatement(query) : session.repeatedQuery;
- return session.runWithReplays(true, true, List.of(query));
-};
+      session.repeatedQuery =
+          session.repeatedQuery == null ? session.prepareStatement(query) : session.repeatedQuery;
+      return session.runWithReplays(true, true, List.of(query));
+    };
   }
 
   /** Executes {@code sql} with the privileges of the role {@code roleId}. Blocks. */
@@ -236,8 +237,7 @@ private PreparedStatement repeatedQuery;
     engine.startBatch(cancellation);
     earlierWait.run();
     if (triesDirectQuery) {
-      PreparedStatement query =
-          prepareStatement(statements.getFirst());
+      PreparedStatement query = prepareStatement(statements.getFirst());
       Catalog catalog = node.getCatalog();
       RowCollector rows = new RowCollector();
       if (query.tryExecuteDirectly(getEvaluationContext(), rows)) {
@@ -270,17 +270,17 @@ private PreparedStatement repeatedQuery;
   }
 
   private PreparedStatement prepareStatement(String sql) {
- return engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
-}
+    return engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
+  }
 
-private Result executeStatements(
+  private Result executeStatements(
       EngineTransaction transaction, List<String> statements, boolean confirmsRows) {
     Catalog catalog = null;
     List<Object[]> rows = new ArrayList<>();
     try {
       for (String sql : statements) {
         PreparedStatement prepared = repeatedQuery != null ? repeatedQuery : prepareStatement(sql);
-catalog = catalog == null ? node.getCatalog() : catalog;
+        catalog = catalog == null ? node.getCatalog() : catalog;
         try (StatementResult result = transaction.execute(prepared, this)) {
           for (Object[] row = result.fetchRow(); row != null; row = result.fetchRow()) {
             rows.add(row);
