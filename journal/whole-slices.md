@@ -19,6 +19,8 @@ closed slice, and each insert then probes them all.
 
 A closed slice stores no index that only orders a parent's rows by time. Its reader sorts the parent's rows of that month instead.
 
+The allocator treats the narrow slices of a parent's rows as one unit, since a tail spans them all. So head office cannot get a copy of the last month alone. It samples a tail as one access: with one per slice, a history of five years would have looked like bulk work.
+
 ## Partitions
 
 A partition has no descriptor. It is a named range in its table's layout, and a statement on it runs on the table with a
@@ -113,6 +115,8 @@ One idle node converted c18afc5e's 5 million postings after `--finalize`, at a l
 | Cutting all 24 months in one rewrite, as a first version did below 256 MiB | About 4 minutes, of which 78 s copied and the rest deleted | Up to 882 |
 
 A moved row costs eleven times its sealed size until its copy is sealed and its deleted version is collected. So a cut now moves a tenth of the sealed table at any size, and a twentieth if it has documents.
+
+With the default layout, 0 of 38 inserts timed out while a `DELETE` removed the oldest month of 3 million postings.
 
 ## Not done
 

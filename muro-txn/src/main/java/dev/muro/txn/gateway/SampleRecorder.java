@@ -47,6 +47,9 @@ final class SampleRecorder {
     for (ReadRequest request : thinEvenly(requests)) {
       switch (request) {
         case ReadRequest.Get get -> keys.add(get.key());
+        // A tail over many slices is one read in one group, and must not look like bulk work.
+        case ReadRequest.Scan scan when scan.tail() != null && scan.tail().sources().size() > 1 ->
+            spans.add(scan.span());
         case ReadRequest.Scan scan -> spans.addAll(scan.listSpans());
       }
     }
