@@ -110,14 +110,24 @@ class AnalyticReadSetTest extends ClusterTestBase {
     assertSqlState("40001", "COMMIT");
   }
 
-  @Test
-  void rowsThatACursorReturnsAfterTheFirstWriteAreValidated() throws SQLException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id, amount | UPDATE postings SET amount = amount + 1 WHERE id = 59000
+          id | DELETE FROM postings WHERE id = 58998
+          id | INSERT INTO postings VALUES (58997, 294, 0, 1)
+          """)
+  void rowsThatACursorReturnsAfterTheFirstWriteAreValidated(String columns, String change)
+      throws SQLException {
     connection.setAutoCommit(false);
     try (Statement statement = connection.createStatement()) {
       statement.setFetchSize(5000);
-      ResultSet rows = statement.executeQuery("SELECT id FROM postings ORDER BY id LIMIT 30000");
+      ResultSet rows =
+          statement.executeQuery("SELECT " + columns + " FROM postings ORDER BY id LIMIT 30000");
       executeSql(WRITE);
-      incrementAmount(59_000);
+      executeConcurrently(change);
       int lastId = 0;
       while (rows.next()) {
         lastId = rows.getInt(1);
