@@ -57,6 +57,30 @@ The request carries a 64-bit digest of the groups and generations that the gatew
 so late groups are found as before. From three nodes per site on, one node runs the rounds of all. Sites with one or two groups are still asked directly, which finds a leaderless group one trip earlier.
 `MessageCountTest` checks that a round's wide-area bytes are the same for 6 and 24 groups.
 
+## Results
+
+All on a shared, loaded machine. One node on two cores, `pgbench` with 32 clients and a prepared point read, three alternated runs just before 8db19cd5:
+
+| Form | Reads/s | Share of autocommit |
+|---|---|---|
+| Autocommit | 80,000, 112,000, 86,000 | |
+| `BEGIN` with the query, then `COMMIT`, as JDBC sends it | 28,000, 43,000, 37,000 | 35 to 43% |
+| Three round trips | 23,000, 30,000, 29,000 | 27 to 33% |
+
+With three round trips, half of the sessions' time is in socket calls, and 1.5% in placing the guard.
+
+| Payday with `--read-form mixed`, one run each | Missed | Home read | Guards |
+|---|---|---|---|
+| 3 sites of 2 nodes and the generator on four cores, 2,000/s at the hot site | 0 | p50 1.2 ms, p99 7.8 ms | 3 writers waited, none lost |
+| `deep` with audits, 22,000/s, with no idle core and a load average of 110 | 0 of 1.9 million | Not measurable: the client itself lagged 2.3 s. The probe's p50 was 0.6 ms. | 319 waits at the hot site, none lost |
+
+So the target of a p99 under 5 ms is not shown here. `muro check` passed with block readers under a partition, a restart, a pause and a kill.
+
+## What is left
+
+- A block whose first read is distant pays the round and then the read: 113 ms above the baseline in the median of that `deep` run. A guard at the distant leader, beside the round, would overlap them.
+- On a starved node, blocks reach the age of 25 ms and take the round, which adds load: 89,000 did at the hot site of `deep`.
+
 ## Mistakes
 
 - After a planned leader change, the first write waited 400 ms. The clock's handover had always arrived before the election, so nothing woke its waiters. A scenario with a time bound found that.

@@ -7,13 +7,22 @@ The standard's schema with all its foreign keys, and its five transactions in th
 
 ## Results
 
-One run each.
+One run each, around cf9e656c:
 
 | Server | Transactions/s | Retries per transaction | Delivery |
 |---|---|---|---|
 | PostgreSQL 15 | 298 | 6.0 | |
 | Muro, `new_order` clustered under its order | 52 | 0.04 | 1,450 ms |
 | Muro, `new_order` in its own key order | 200 | 0.02 | 149 ms |
+
+Three alternated runs of 20 s just before 8db19cd5, with a warm JVM, varied with the machine's load:
+
+| Server | Transactions/s | Retries per transaction |
+|---|---|---|
+| PostgreSQL 15 | 250, 174, 638 | 6.1, 5.9, 1.6 |
+| Muro | 268, 289, 364 | 0.02 |
+
+What remains is the latency of a statement after the first write: each locked read passes through the node loop and takes about 1 ms. No method stands out in the profile.
 
 ## The largest gap
 
