@@ -85,11 +85,25 @@ The standby's loop is cheaper here than in the first table, for both builds. The
 | Preparation saves CPU time | At a steady rate it mostly moves it, from the loop to the sessions. |
 | Evaluated outcomes make cross-region transfers cheaper | 324, 193 and 173 µs on the three loops with them, and 316, 185 and 166 without, at 1,500/s. With all rows in memory, messages dominate. They stay because a follower with cold files then waits for no read (`SlowDiskTest`). |
 
+## The other forms of a transfer
+
+Four nodes on four shared cores, with 330,000 accounts and 4 million sliced postings. Single runs, in µs of CPU per transfer:
+
+| Form | Cost |
+|---|---|
+| Pipelined, at the leader | 103 in the session and 74 in the loop |
+| Pipelined, at its sibling | 104 in the leader's loop and 69 in the sibling's |
+| Interactive | 520 at the leader, and 810 through its sibling, of which about 45% are TLS and system calls for five trips |
+| Cross-region | 280, 243 and 198 on three loops |
+
+The profiles are flat. The largest item is the row cache with its tails, at 20 to 40% of an applying loop. A prefetch for the sibling's commits would
+only move CPU time, and was not built.
+
 ## What remains
 
 - **Stalls at the `deep` size.** On a6b5aef8, with 32 quiet cores, the p99 of home transfers was 136 to 471 ms above its baseline. The cause is unknown. Since 1e518200 a leader logs what a stalled group waits for (`Commits of`).
 - **Cross-region transfers** cost what they did. Interactive transfers, and commits from another node of the leader's site, still read their rows on the leader's loop, and were not timed again.
 - **Applying off the loop** was not built. Writing the store is 28% of the loop's remaining time, of which the row cache takes 22.
 - **Four indexes of pending keys** remain: `LockIndex`, `DeltaReservations`, `DeltaQueues` and `PrepareChains`. Together they take about 0.7 µs per transfer.
-- **A change stream per group** was not built. It must be fed in `GroupState.writeVersion` and `DeltaQueues`, because a write batch keeps only a key's last version.
+- **A change stream per group** has only [a design](change-stream.md).
 - **Not measured:** the log's growth from evaluated rows, and the gain of 5f641ad7, which marks absent keys as inserts.

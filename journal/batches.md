@@ -39,8 +39,16 @@ The worst 10 s were those of the first chunks: their code was cold on every copy
 The pacer now starts at 4 chunks/s, may fall to 2, and rises by a constant per commit. It falls by a quarter, but only once for all commits behind one pause, and tolerates 40 ms.
 One run on `region` then had a p99 of 7.4 and 8.8 ms. That machine was faster and had other changes, so the pacer's own gain is not known.
 
-**The batch is no faster:** about 11 chunks/s per leader, with loops that were half idle. Without tellers it reached 30. Perhaps a tenth of the commits take a further round trip whatever the
-rate, which the pacer would take for a backlog. Counting only consecutive delays would test that; it was not tried.
+**The batch is no faster:** about 11 chunks/s per leader, with loops that were half idle. Without tellers it reached 30.
+
+A log of every commit then showed a defect. The baseline was the fastest commit ever, 79 ms. When commits began to take about 130 ms, it rose only to the edge of the tolerance, where
+jitter kept the rate at 2 to 3 chunks/s. The baseline is now the fastest commit of the last 4 to 8 s, and one delayed commit no longer lowers the rate.
+
+With settled leaders that changes nothing measurable. Two nodes on two shared cores posted 110,000 accounts beside 6,000 operations/s in 25 s before, and in 34 and 24 s after, the first
+with colder code. The first 10 s are the ramp. Then they reached 30 to 40 chunks/s, and 45 to 55 beside 2,500 operations/s, for about 40 µs of the leader's loop per account.
+
+The achieved rate is only about 60% of the pacer's. Each step of 2 s drains its chunks and then takes several round trips to start the next, and `SpanPass` waits for the slowest leader.
+Overlapping the steps would be the next gain.
 
 ## Statements that cannot fit
 
