@@ -89,7 +89,7 @@ A payroll of 50,000 salaries locked the spans of `account` and `posting`, and ev
 | Chunks that carry deltas and conditions, checked under key locks | Chosen. Deltas share their locks, so a paid account accepts transfers until the prepare, and then queues them behind a marker in `DeltaQueues`. |
 
 The leader keeps a staged transaction's keys packed and sorted (`StagedKeys`), up to 16 MiB, and falls back to spans above
-that. The log holds only spans, so a new leader and every mirror also fall back to them.
+that. The log holds only spans, so a new leader also falls back to them. A mirror gets up to 4 MiB of the keys.
 
 Two data nodes on two shared cores, 1 GB heaps, 330,000 accounts, single runs:
 
@@ -98,5 +98,12 @@ Two data nodes on two shared cores, 1 GB heaps, 330,000 accounts, single runs:
 | Idle, in one batch | 3.6 s |
 | Idle, statement by statement | 4.2 to 4.8 s: insert 0.7 to 1.1, update 1.1 to 1.8, commit 2.2 to 2.5; garbage collection took 2.3 s of CPU |
 | `muro bench payroll` at 4,000/s, cold JIT | No operation missed and every answer right, but the payrolls took 35 and 21 s, and reads waited up to 4 s |
+| The same at 2,000/s, sliced, with keys at the mirror | 26, 18 and 18 s; the worst 5 s had a p99 of 1.6 s for reads and 0.7 s for transfers |
+| That payroll's shape, idle, statement by statement | 16 s: insert 4.5, update 2.9, the employer's update 1.4, commit 7.5 |
 
-The target of 2 s is missed.
+The target of 2 s is missed. The benchmark's payroll has 100,000 postings, and 7% of its payees are in other regions. It exceeds the 1 MB of a replayable batch, so it
+locks and reads each new key before it writes it. Its profile is flat and mostly serial: 3.4 s of the leader's loop, 1.6 s of the gateway's, 1.8 s of the session, and 5 s of
+garbage collection. Larger replayable batches would save the reads and the reservations.
+
+The employer's update is slow because each later statement confirms all reservations again. After eight such confirmations a transaction therefore locks the rows that it
+reserved in bulk. Its reads and conditions are still sent again after each delta. Asking only whether the lock holder is unchanged would end both costs.

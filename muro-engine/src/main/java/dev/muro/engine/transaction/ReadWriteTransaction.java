@@ -387,7 +387,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void confirmReads() {
-    awaitConfirmation(KvTransaction::confirmReads);
+    awaitConfirmation(KvTransaction::confirmReadsAtBoundedCost);
   }
 
   @Override

@@ -12,9 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** An UPDATE whose FROM clause names many rows by key. The second node stages over 128 deltas. */
@@ -130,8 +131,9 @@ final class BulkDeltaTest {
     return result.rows().stream().map(Arrays::toString).sorted().toList();
   }
 
-  @Test
-  void openPayrollBlocksNoDeltaOfItsRows() {
+  @ParameterizedTest
+  @CsvSource({"0, false", "6, false", "12, true"})
+  void openPayrollBlocksDeltasOfItsRowsOnlyAfterManyStatements(int queryCount, boolean isBlocked) {
     startCluster(1);
     // The gateway of the later delta needs a hint.
     cluster.runStatement(0, "SELECT balance FROM accounts WHERE id = 7");
@@ -148,15 +150,36 @@ final class BulkDeltaTest {
                                 new TransactionOptions(
                                     false, false, false, false, Duration.ZERO, null)),
                         "UPDATE accounts SET balance = balance - 60 FROM generate_series(1, 300) n WHERE id = n")));
+    for (int index = 0; index < queryCount; index++) {
+      String query = "SELECT note FROM accounts WHERE id = " + (400 + index);
+      cluster.await(
+          node.submitTask(
+              gateway -> {
+                SqlSession.executeStatement(gateway, payroll, query).confirmReads();
+                return true;
+              }));
+    }
     cluster.getSimulation().runFor(Duration.ofMillis(100));
 
-    cluster.runStatement(0, "UPDATE accounts SET balance = balance - 40 WHERE id = 7");
+    CompletableFuture<SqlSession.Result> transfer =
+        cluster
+            .listRunningNodes()
+            .getFirst()
+            .submitTask(
+                gateway ->
+                    SqlSession.runWrites(
+                        gateway,
+                        false,
+                        List.of("UPDATE accounts SET balance = balance - 40 WHERE id = 7")));
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+    assertThat(transfer.isDone()).isNotEqualTo(isBlocked);
     cluster.await(
         node.submitTask(
             _ -> {
               payroll.commit();
               return true;
             }));
+    cluster.await(transfer);
 
     assertThat(
             formatRows(cluster.runStatement(0, "SELECT min(balance), sum(balance) FROM accounts")))

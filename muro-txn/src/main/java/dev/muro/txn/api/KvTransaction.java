@@ -50,6 +50,14 @@ public interface KvTransaction extends WriteSet, LockingReader, ExplicitLocks {
   CompletableFuture<Void> confirmReads();
 
   /**
+   * Like {@link #confirmReads}. If deltas that were reserved in bulk have needed many
+   * confirmations, it first blocks until it has locked their keys, which ends that cost.
+   */
+  default CompletableFuture<Void> confirmReadsAtBoundedCost() {
+    return confirmReads();
+  }
+
+  /**
    * Commits and ends the transaction. Fails with 40003 if the outcome is unknown; after any other
    * failure nothing was applied and the locks are released.
    *

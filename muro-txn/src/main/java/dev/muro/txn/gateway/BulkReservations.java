@@ -12,13 +12,34 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.SortedWrites;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
 /** Has leaders check many keys of {@code transaction} in one request, all or none. */
-record BulkReservations(Transaction transaction, WriteBuffer buffer) implements DeferredWrites {
+final class BulkReservations implements DeferredWrites {
+  /** Each confirmation sends all reserved deltas again. */
+  private static final int MAX_CONFIRMATION_COUNT = 8;
+
+  /** The deltas that one task of the node loop turns into writes. */
+  private static final int LOCK_BATCH_SIZE = 2048;
+
+  private final Transaction transaction;
+  private final WriteBuffer buffer;
+
+  /** The keys of the deltas that were reserved in bulk, and their confirmations so far. */
+  private final List<Bytes> reservedKeys = new ArrayList<>(0);
+
+  private int confirmationCount;
+
+  BulkReservations(Transaction transaction, WriteBuffer buffer) {
+    this.transaction = transaction;
+    this.buffer = buffer;
+  }
+
   @Override
   public CompletableFuture<Void> verifyWrites() {
     CommitPart part = buffer.toDeferredPart();
@@ -39,7 +60,10 @@ record BulkReservations(Transaction transaction, WriteBuffer buffer) implements 
   }
 
   /** Implements {@link Transaction#lockPresence}. */
-  CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
+  CompletableFuture<Boolean> lockPresence(List<Bytes> keys, LockOwner owner) {
+    if (buffer.hasManyConditions() || owner.hasReleasedSavepoint()) {
+      return CompletableFuture.completedFuture(false);
+    }
     Set<Condition> unchecked = new LinkedHashSet<>();
     for (Bytes key : keys) {
       // A condition or operation that is left to the commit makes the transaction fail by itself.
@@ -70,7 +94,23 @@ record BulkReservations(Transaction transaction, WriteBuffer buffer) implements 
     }
     writes.forEach(write -> transaction.getPrivateScope().recordLock(write.key()));
     writes.forEach(buffer::putDelta);
+    if (areReserved) {
+      writes.forEach(write -> reservedKeys.add(write.key()));
+    }
     return true;
+  }
+
+  /** Precedes a confirmation. After too many, it locks the keys that were reserved in bulk. */
+  void recordConfirmation() {
+    if (reservedKeys.isEmpty() || ++confirmationCount <= MAX_CONFIRMATION_COUNT) {
+      return;
+    }
+    reservedKeys.stream()
+        .filter(buffer::hasOperation)
+        .gather(Gatherers.windowFixed(LOCK_BATCH_SIZE))
+        .forEachOrdered(transaction::lockOperations);
+    reservedKeys.clear();
+    confirmationCount = 0;
   }
 
   private boolean tryReserve(List<Write> deltas) {

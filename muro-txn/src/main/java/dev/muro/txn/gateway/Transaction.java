@@ -49,6 +49,7 @@ final class Transaction implements KvTransaction {
   private final LockOwner owner;
   private final LockingSession session;
   private final WriteBuffer buffer;
+  private final BulkReservations bulk;
   private final AtomicBoolean ended = new AtomicBoolean();
 
   /** Whether the session was used, and so has state on the node loop. */
@@ -70,6 +71,7 @@ final class Transaction implements KvTransaction {
     previousDecline = previousCommit == null ? null : previousCommit.getDecline();
     buffer =
         new WriteBuffer(gateway.spillArea(), gateway.node().isActive(ClusterFeature.STAGED_PARTS));
+    bulk = new BulkReservations(this, buffer);
     // The client does not see a replay, so its statement's deadline runs on.
     this.gateway = previousAttempt == null ? gateway : previousAttempt.gateway;
     long priority = previousAttempt == null ? 0 : previousAttempt.owner.getPriority();
@@ -139,13 +141,11 @@ final class Transaction implements KvTransaction {
     checkNotEnded();
     List<Condition> conditions = buffer.getAssumptions().takeConditions();
     List<Bytes> operationKeys = buffer.listOperationKeys();
-    buffer.reserveReads(conditions.size() + operationKeys.size());
+    buffer.reserveReads(conditions.size());
     ConditionVerifier.verifyConditions(
         conditions,
         (reads, isExclusive) -> Futures.await(submitRead(() -> session.read(reads, isExclusive))));
-    if (!operationKeys.isEmpty()) {
-      Futures.await(submitRead(() -> applyOperations(operationKeys)));
-    }
+    lockOperations(operationKeys);
     Futures.await(confirmReads());
   }
 
@@ -157,14 +157,26 @@ final class Transaction implements KvTransaction {
 
   @Override
   public void enforceLockOrder() {
-    List<Bytes> updatedKeys = buffer.listUpdatedOperationKeys();
-    if (!updatedKeys.isEmpty()) {
+    lockOperations(buffer.listUpdatedOperationKeys());
+    session.getReadSet().requireRowLocks();
+  }
+
+  /** Blocks until the operations on {@code keys} are ordinary writes. */
+  void lockOperations(List<Bytes> keys) {
+    if (!keys.isEmpty()) {
       started = true;
       checkNotEnded();
-      buffer.reserveReads(updatedKeys.size());
-      Futures.await(submitRead(() -> applyOperations(updatedKeys)));
+      buffer.reserveReads(keys.size());
+      Futures.await(submitRead(() -> applyOperations(keys)));
     }
-    session.getReadSet().requireRowLocks();
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmReadsAtBoundedCost() {
+    if (session.hasUnconfirmedReads()) {
+      bulk.recordConfirmation();
+    }
+    return confirmReads();
   }
 
   @Override
@@ -303,7 +315,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public @Nullable DeferredWrites beginDeferredWrites() {
-    return buffer.beginDeferral() ? new BulkReservations(this, buffer) : null;
+    return buffer.beginDeferral() ? bulk : null;
   }
 
   boolean hasEnded() {
@@ -400,14 +412,12 @@ final class Transaction implements KvTransaction {
 
   @Override
   public boolean addDeltas(List<KeyValue> deltas, boolean areReserved) {
-    return new BulkReservations(this, buffer).addDeltas(deltas, areReserved);
+    return bulk.addDeltas(deltas, areReserved);
   }
 
   @Override
   public CompletableFuture<Boolean> lockPresence(List<Bytes> keys) {
-    return buffer.hasManyConditions() || owner.hasReleasedSavepoint()
-        ? CompletableFuture.completedFuture(false)
-        : new BulkReservations(this, buffer).lockPresence(keys);
+    return bulk.lockPresence(keys, owner);
   }
 
   CompletableFuture<Boolean> reservePart(CommitPart part, Runnable onReserved) {
