@@ -72,6 +72,7 @@ The compilers take 30 to 35 s of CPU time, the scratch cluster and its clients a
 | The hot site loses its mirror's node, on `deep` | 1 missed. The leader's node alone answered 22,000/s, with a read median of 120 to 230 ms for 20 s, and of 1 to 2 s for 20 s after the other's start. |
 | It loses its leader's node, which returns empty, on the small cluster | 0 missed. The survivor failed `/ready`, so the clients left after 1.0 s. Other sites were served after 2.1 s, and the clients had home latency after 6 s. They returned 20 s after the node; the slowest operation then took 2.5 s. |
 | It is paused 3 s after the standby's own restart without a warm-up, on the small cluster | 1 missed. Other sites were served after 4.3 s, and reads had home latency after 8 s. The clients returned 7 s after the site. |
+| It is paused while the standby's syncs take 600 ms (`SyncDelay`), on the small cluster | The slow disk alone missed nothing, and raised the transfers' median from 41 to 75 ms. **With both faults, half of the operations missed**, 78,000 in all, until 13 s after the site's return. The third site led, and every quorum included the slow disk. Commits took 0.6 to 1.2 s, which probably occupied all the clients' connections. |
 
 In the first case, the lost node held the site's read lease of `products`. A tenth of the reads therefore left the site, and later went to the cold node, which probably explains both periods. Nothing moves that lease yet.
 
@@ -89,7 +90,8 @@ Both change a stored format. With cheap misses of tails, a node no longer needs 
 
 ## What remains
 
-- The figures of a quiet machine, `restart` at the real peak, and a slow disk at the standby.
+- `restart` at the real peak, and an election under load in the warm-up.
+- With a slow disk at the standby, only a replacement of its replica would keep a site's loss cheap. With three sites, there is no target for one.
 - An election and a graceful stop choose the nearest voter, even if it is cold. So does a read lease.
 - A quiet region's leader that leaves in a restart returns only through the allocator, which may prefer the hot site.
 - The cache of recent results and the resident spans are still two caches. Mirrors exchange the former's scans, so one cache changes the protocol.
