@@ -66,8 +66,7 @@ class ConsoleReportTest extends ClusterTestBase {
         "CREATE TABLE fees_%s (id int PRIMARY KEY)".formatted(groupId),
         "CALL muro.place_rows('fees_%s', NULL, NULL, 's2', 's0,s2,s3')".formatted(groupId),
         "CALL muro.place_rows('loans', '10', NULL, 's3', 's0,s1,s3')");
-    JsonNode fragments =
-        console.fetchResult(token, "fragments", "{\"table\": \"loans\"}").at("/value/rows");
+    JsonNode fragments = awaitFragments("{\"table\": \"loans\"}");
 
     assertThat(fragments).hasSize(2);
     assertThat(listMovedRanges(fragments.get(0))).containsOnly("loans: all rows");
@@ -84,12 +83,16 @@ class ConsoleReportTest extends ClusterTestBase {
 
     assertThat(console.fetchResult(token, "statements", "{\"filter\": \"needle\"}").get("value"))
         .hasSize(1);
-    assertThat(
-            console
-                .fetchResult(
-                    token, "fragments", "{\"table\": \"notes\", \"filter\": \"rare_column\"}")
-                .at("/value/rows"))
-        .hasSize(1);
+    assertThat(awaitFragments("{\"table\": \"notes\", \"filter\": \"rare_column\"}")).hasSize(1);
+  }
+
+  /** The console may still cache the fragments that the previous test fetched. */
+  private JsonNode awaitFragments(String request) throws Exception {
+    JsonNode rows;
+    while ((rows = console.fetchResult(token, "fragments", request).at("/value/rows")).isEmpty()) {
+      Thread.sleep(20);
+    }
+    return rows;
   }
 
   @Test
