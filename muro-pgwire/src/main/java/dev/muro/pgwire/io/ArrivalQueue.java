@@ -150,7 +150,7 @@ final class ArrivalQueue {
     arrival.starter().startTransaction(isRefused, Math.max(0, nowNanos - arrival.arrivalNanos()));
   }
 
-  /** Starts or ends the shedding. For the loop's carrier, which calls it after each poll. */
+  /** Starts or ends the shedding. For one thread at a time. */
   void updateState(long nowNanos) {
     if (nowNanos - intervalStartNanos >= OverloadDetector.INTERVAL_NANOS) {
       intervalStartNanos = nowNanos;

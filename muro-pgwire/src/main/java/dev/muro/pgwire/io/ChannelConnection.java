@@ -198,7 +198,7 @@ final class ChannelConnection implements ClientConnection {
     }
     isArrivalRefused = false;
     // A block's first statement can follow its BEGIN much later.
-    return loop.isShedding(priority);
+    return workers.isShedding(priority);
   }
 
   @Override

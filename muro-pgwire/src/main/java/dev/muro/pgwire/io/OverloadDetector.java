@@ -49,8 +49,10 @@ final class OverloadDetector {
         waitNanos >= (waitingCount >= MIN_OVERLOAD_COUNT ? MAX_WAIT_NANOS : TIMEOUT_NANOS);
     // The backlog of a pause or a burst shrinks, unless the clients have more of it.
     boolean isShrinking = waitingCount < previousWaitingCount - previousWaitingCount / 32;
+    // Without requests no interval ends, so the counts can be those of an overload long ago.
+    boolean isRecent = nowNanos - lastOverloadNanos < RECOVERY_NANOS;
     if ((isOverdue && wasOverdue && !isShrinking)
-        || refusalCount * MAX_STARTS_PER_REFUSAL > startCount) {
+        || (isRecent && refusalCount * MAX_STARTS_PER_REFUSAL > startCount)) {
       lastOverloadNanos = nowNanos;
       isOverloaded = true;
     } else if (isOverloaded && nowNanos - lastOverloadNanos >= RECOVERY_NANOS) {

@@ -23,6 +23,10 @@ final class SessionWorkers implements AutoCloseable {
 
   private final SessionLoop loop = new SessionLoop();
   private final Executor pool;
+
+  /** The arrivals of the sessions that compute for long. The pool has a task for each. */
+  private final ArrivalQueue poolArrivals = new ArrivalQueue(System::nanoTime);
+
   private final ResourceControls controls;
   private final Deque<Worker> idleWorkers = new ConcurrentLinkedDeque<>();
   private final AtomicInteger idleCount = new AtomicInteger();
@@ -55,7 +59,8 @@ final class SessionWorkers implements AutoCloseable {
   void submitArrival(
       TimeSliceAccount debt, SessionPriority priority, ArrivalQueue.Starter starter) {
     if (debt.isAboveLimit() || closed) {
-      pool.execute(() -> starter.startTransaction(/* isRefused= */ false, 0));
+      poolArrivals.addArrival(priority, starter);
+      pool.execute(this::runPoolArrival);
     } else if (submittedCount++ % DELAY_SAMPLING_INTERVAL != 0) {
       loop.submitArrival(priority, starter);
     } else {
@@ -66,6 +71,21 @@ final class SessionWorkers implements AutoCloseable {
             starter.startTransaction(isRefused, waitNanos);
           });
     }
+  }
+
+  /** Starts or refuses one arrival, which need not be that for which this task was queued. */
+  private void runPoolArrival() {
+    synchronized (poolArrivals) {
+      poolArrivals.updateState(System.nanoTime());
+    }
+    while (poolArrivals.hasArrivals() && !poolArrivals.runNext() && !poolArrivals.refuseOldest()) {
+      Thread.onSpinWait();
+    }
+  }
+
+  /** Returns whether the loop or the pool refuses some transactions of {@code priority}. */
+  boolean isShedding(SessionPriority priority) {
+    return loop.isShedding(priority) || poolArrivals.isShedding(priority);
   }
 
   private Runnable measureDelay(Runnable task) {
