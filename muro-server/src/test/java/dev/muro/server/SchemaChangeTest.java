@@ -30,10 +30,17 @@ class SchemaChangeTest extends ClusterTestBase {
         "CREATE TABLE seats (id int PRIMARY KEY); CREATE TABLE visits (id int); INSERT INTO seats VALUES (1)",
         "CREATE FUNCTION is_valid(n int) RETURNS boolean LANGUAGE sql AS 'SELECT n > 0'",
         "CREATE FUNCTION has_room() RETURNS boolean LANGUAGE sql AS 'SELECT count(*) < 2 FROM seats'",
+        "CREATE FUNCTION has_visits() RETURNS boolean LANGUAGE sql STABLE AS 'SELECT count(*) > 0 FROM visits'",
+        "CREATE FUNCTION pg_temp.is_open() RETURNS boolean LANGUAGE sql AS 'SELECT true'",
+        "CREATE TABLE reviews (id int CHECK (has_visits()))",
         "CREATE FUNCTION log_visit() RETURNS boolean LANGUAGE sql AS 'INSERT INTO visits VALUES (1) RETURNING true'");
-    for (String call : List.of("is_valid(id)", "has_room()", "log_visit()")) {
-      assertSqlState("0A000", "ALTER TABLE seats ADD CHECK (" + call + ")");
+    for (String call : List.of("has_room()", "log_visit()", "pg_temp.is_open()")) {
+      assertSqlState("0A000", "ALTER TABLE seats ADD CHECK (" + call + ") NOT VALID");
     }
+    assertSqlState("0A000", "ALTER TABLE seats ADD CHECK (is_valid(id))");
+    assertSqlState(
+        "0A000",
+        "WITH added AS (INSERT INTO visits VALUES (1) RETURNING id) INSERT INTO reviews SELECT id FROM added");
     executeSql("ALTER TABLE seats ADD CONSTRAINT valid_id CHECK (is_valid(id)) NOT VALID");
     assertSqlState("0A000", "ALTER TABLE seats VALIDATE CONSTRAINT valid_id");
     assertSqlState("23514", "INSERT INTO seats VALUES (0)");

@@ -52,6 +52,12 @@ public final class DataStatementBinder {
     }
     Stream.concat(Stream.of(main.action()), items.stream().map(BoundStatement.Step::action))
         .forEach(new ModificationBinder(context)::recordTriggeredActions);
+    // Checks run without the statement's snapshot.
+    if (context.getRoutineUsage().hasStableReadInCheck()
+        && (!items.isEmpty() || context.getRoutineUsage().callsWritingRoutine())) {
+      throw SqlErrors.createUnsupported(
+          "a check whose STABLE function reads a table, beside a data-modifying WITH or a function that writes,");
+    }
     return items.isEmpty()
         ? main
         : new BoundStatement(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Deferral;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggerFunctions;
 import dev.muro.catalog.Triggers;
@@ -46,6 +47,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -393,26 +395,27 @@ public record RoutineCallBinder(BindContext context) {
   }
 
   /**
-   * Fails with 0A000 if a routine in {@code condition}, a check of {@code tableName}, writes, or
-   * would have to see the earlier rows of its statement. Those are checked before any is stored.
+   * Fails with 0A000 if a routine in {@code condition}, a check of {@code tableName}, writes, is
+   * temporary, or may read that table. Rows are checked and stored in groups, so it would see other
+   * rows than in PostgreSQL.
    */
   public void validateCheck(Expression condition, String tableName) {
-
+    Catalog catalog = context.getNames().getCatalog();
+    RoutineUsage usage = context.getRoutineUsage();
     for (String key : GatewayFunctions.listRoutineKeys(condition)) {
-      RoutineDescriptor routine =
-          RoutineDescriptor.resolveKey(context.getNames().getCatalog(), key);
-      if (context.getRoutineUsage().recordRoutineCall(routine, false)) {
-        throw SqlErrors.createUnsupported(
-            "the writing function " + routine.getSignature() + " in check constraints");
+      RoutineDescriptor routine = RoutineDescriptor.resolveKey(catalog, key);
+      String description = "in a check constraint, the function " + routine.getSignature();
+      if (usage.recordRoutineCall(routine, false) || Schemas.isTemporary(catalog, routine.name())) {
+        throw SqlErrors.createUnsupported(description + ", which writes or is temporary,");
       }
-      if (routine.volatility() == Volatility.VOLATILE
-          && context
-              .getRoutineUsage()
-              .collectWords(routine)
-              .contains(context.getNames().removeSchema(tableName))) {
-        throw SqlErrors.createUnsupported(
-            "the VOLATILE function %s, which names table %s, in its check constraints"
-                .formatted(routine.getSignature(), tableName));
+      Set<String> words = usage.collectWords(routine);
+      if (routine.volatility() != Volatility.IMMUTABLE
+          && words.contains(context.getNames().removeSchema(tableName))) {
+        throw SqlErrors.createUnsupported(description + ", which names table " + tableName + ",");
+      }
+      if (routine.volatility() == Volatility.STABLE
+          && words.stream().anyMatch(catalog::containsName)) {
+        usage.recordStableReadInCheck();
       }
     }
   }

@@ -54,6 +54,7 @@ public final class RoutineUsage {
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
   private boolean callsRoutines;
+  private boolean hasStableReadInCheck;
   private boolean readsCatalog;
   private boolean hasSideEffects;
   private boolean needsGateway;
@@ -171,6 +172,15 @@ public final class RoutineUsage {
             function, !trigger.isBefore() && function.volatility() == Volatility.VOLATILE);
       }
     }
+  }
+
+  void recordStableReadInCheck() {
+    hasStableReadInCheck = true;
+  }
+
+  /** Returns whether a check calls a STABLE routine that may read a table. */
+  public boolean hasStableReadInCheck() {
+    return hasStableReadInCheck;
   }
 
   /** Records a statement that needs a read-write transaction to call {@code triggers}. */
