@@ -57,8 +57,12 @@ The rest of the gain needed [loads without those entries](whole-slices.md), whic
 
 The region takes 640 MB in 217 files, or 13 bytes a posting, and the node's directory peaked at 1.4 GB.
 Its profile has sessions at 41%, the store's writer at 20%, the node loop at 15%, the collector at 11%, the sealer at 4% and RocksDB's threads at 2%.
-A follower does about a third of that, so **three copies need about 14 µs (computed), and miss the target of 10.** The writer spent 1.0 µs on encoding and verifying.
+The writer spent 1.0 µs on encoding and verifying.
 Repeating the cells that a row shares with its predecessor, instead of parsing them again, made that 0.7 µs.
+
+From that profile I computed 14 µs for three copies. **Three sites of one core measured 24 µs, and then 20; the target of 10 is missed.** They loaded 18 million postings at a load average of 70, and the first 60 s are not counted.
+Between the two runs, each run's own seeks in RocksDB were removed: one before it was encoded, and one when it was sealed. They had taken 10% of a node, and 9 to 15% on 41 sites.
+The store now remembers for a second that the rest of a loaded range is empty. Those loads wrote 7.4 GB for 0.9 GB of stores, and the directories peaked at 1.9 GB, logs included.
 
 **Three bytes written per byte stored are out of reach for narrow rows.** The log alone writes a row's 75 bytes, six times what its segment keeps. That would need a compressed log.
 
@@ -91,9 +95,19 @@ One node on three cores loaded 450,000 postings of 2.8 KB, or 1.3 GB, which it s
 So the client waits longer. The store's writer now compresses each document, for about 11 µs, which the sealer did after the load. Creating a Zstandard context for each read of a document
 had cost as much again; contexts are now pooled.
 
+## Global indexes
+
+On 41 sites, customers still took about 75 s, and accounts ended after 210 s. The median node used half a core, and only the leaders of the global indexes were full, with their loops at 0.7 to 0.8.
+Such a leader holds about 120 prepared commits of scattered keys, and searched each of them for every requested key.
+
+Three sites of one core with 40 connections each showed that search: it took 25% of all CPU, and the loops 41%. From eight such commits on, a leader now counts their keys' hash codes in one table, and searches only for keys that it has.
+The search then took 4%, and the loops 21%. **The load was no faster,** at about 6,000 accounts/s against 32,000 on four connections each. The collector took 37%, probably for the rows of the open `COPY`s, of which a site of the real load has three.
+The change has not run on 41 sites.
+
 ## What remains
 
-- The loads of customers and accounts still wait for at most six groups per global index. With more, a commit has under 512 keys in each, and escapes the pauses that the first splits
-  [need](bulk-loading.md). That could not be tried on four cores. On three sites those rows cost 76 µs each, in a flat profile.
+- A global index has at most six groups during a load. With more, a commit has under 512 keys in each, and escapes the pauses that the first splits [need](bulk-loading.md).
+  That could not be tried on four cores. On three sites an account costs 76 µs, in a flat profile.
+- Saturated nodes flushed their memtables every second, so level 0 filled with small files. Probably their applying lagged by over eight log segments, so that each flush left `LogRetention` asking for the next.
 - Runs are encoded on one thread. Several would raise the rate of wide loads.
 - The first second of a load, and a load in random key order, take the memtables.

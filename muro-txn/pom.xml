@@ -16,6 +16,10 @@
       <artifactId>muro-replica</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.muro</groupId>
       <artifactId>muro-simenv</artifactId>
       <scope>test</scope>

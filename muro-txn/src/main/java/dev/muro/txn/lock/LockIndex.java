@@ -79,6 +79,9 @@ final class LockIndex {
   /** The sorted index outlasts a span request by this many new keys, plus four per locked key. */
   private static final int MIN_SORTED_INSERTIONS = 1024;
 
+  /** From this many packed holders on, a filter costs less than a search of each. */
+  private static final int MIN_FILTERED_HOLDER_COUNT = 8;
+
   private final Map<Bytes, LockedKey> lockedKeys = new HashMap<>();
 
   /** The same in key order, while there are span requests. It costs several times as much. */
@@ -88,6 +91,9 @@ final class LockIndex {
   private final Map<LockHolder, List<KeyLock>> keyLocksByHolder = new HashMap<>();
   private final Map<LockHolder, SpanLocks> spanLocksByHolder = new LinkedHashMap<>();
   private final Map<LockHolder, PackedWrites> packedLocksByHolder = new LinkedHashMap<>();
+
+  /** All their keys, from when there are many holders until there is none. */
+  private @Nullable PackedKeyFilter packedKeys;
 
   private final Map<LockHolder, StagedKeys> stagedLocksByHolder = new LinkedHashMap<>();
 
@@ -102,6 +108,12 @@ final class LockIndex {
         packedLocksByHolder.put(holder, writes) == null,
         "%s already holds packed write locks",
         holder.getContender());
+    if (packedKeys != null) {
+      packedKeys.addWrites(writes);
+    } else if (packedLocksByHolder.size() >= MIN_FILTERED_HOLDER_COUNT) {
+      packedKeys = new PackedKeyFilter();
+      packedLocksByHolder.values().forEach(packedKeys::addWrites);
+    }
   }
 
   private void addSpanLock(LockHolder holder, Lock lock, long savepointNumber) {
@@ -194,7 +206,12 @@ final class LockIndex {
 
   void removeLocks(LockHolder holder) {
     spanLocksByHolder.remove(holder);
-    packedLocksByHolder.remove(holder);
+    PackedWrites writes = packedLocksByHolder.remove(holder);
+    if (packedLocksByHolder.isEmpty()) {
+      packedKeys = null;
+    } else if (packedKeys != null && writes != null) {
+      packedKeys.removeWrites(writes);
+    }
     stagedLocksByHolder.remove(holder);
     List<KeyLock> removed = keyLocksByHolder.remove(holder);
     if (removed != null) {
@@ -297,10 +314,15 @@ final class LockIndex {
             conflicts.add(holder);
           }
         });
+    List<Lock> candidates =
+        packedKeys == null ? locks : locks.stream().filter(packedKeys::mayOverlap).toList();
+    if (candidates.isEmpty()) {
+      return conflicts;
+    }
     List<Lock> sortedLocks =
         packedLocksByHolder.size() <= 1
-            ? locks
-            : locks.stream().sorted(Comparator.comparing(lock -> lock.range().start())).toList();
+            ? candidates
+            : candidates.stream().sorted(Comparator.comparing(lock -> lock.range().start())).toList();
     for (Map.Entry<LockHolder, PackedWrites> held : packedLocksByHolder.entrySet()) {
       if (!held.getKey().equals(requester)
           && hasConflict(held.getKey(), held.getValue(), sortedLocks)) {
