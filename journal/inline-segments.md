@@ -72,6 +72,11 @@ The region's load fell from 150,000 to 45,000 rows/s after 50 s, and RocksDB's s
 They were the statistics' scan of the table. Each loaded row is newer than its snapshot, and cost it a seek in the history. So the scan never overtook the load, and never ended.
 A read on the loop now leaves to a view after 16 such seeks, and the view steps through the history with one iterator. The load then kept its rate to the end.
 
+### Seeks across deletions
+
+On 41 sites, a few followers slowed two regions each to 15,000 rows/s, and their seeks stepped over deletions: those of a rewrite that had moved 8.6 million rows, and probably one range deletion per seal.
+A seal of runs alone now deletes nothing, and the check of a range gives up after 4,096 deleted entries. Neither change has been measured.
+
 ## Documents
 
 Slices had ended the [ingestion](loading-sorted-files.md) of wide rows: a commit of 7 MB has 24 runs of 290 KB, and a table file needs 1.5 MB.

@@ -8,6 +8,7 @@ import java.util.List;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -15,6 +16,9 @@ import org.rocksdb.WriteOptions;
  * takes no reference, because the store drains its buffer before it closes the database.
  */
 final class RocksWriter implements AutoCloseable {
+  /** Stepping over this many deleted entries takes about half a millisecond. */
+  private static final int MAX_SKIPPED_ENTRY_COUNT = 4096;
+
   private final RocksDB database;
   private final FailureReporter failures;
   private final AbsenceFilters absenceFilters;
@@ -71,11 +75,14 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
-  /** Returns whether RocksDB has no entry in {@code range}. */
+  /** Returns true only if RocksDB has no entry in {@code range}, and not many deleted ones. */
   boolean isEmpty(Span range) {
     try {
-      return runIngester.isEmpty(range);
+      return runIngester.isEmpty(range, MAX_SKIPPED_ENTRY_COUNT);
     } catch (RocksDBException e) {
+      if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
+        return false;
+      }
       throw failures.reportFailure("read of range " + range + " failed", e);
     }
   }

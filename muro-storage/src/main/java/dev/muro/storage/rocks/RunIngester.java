@@ -190,7 +190,7 @@ final class RunIngester {
         || run.sizeBytes() < MIN_RUN_BYTES_PER_FILE * fileCount
         || !hasDiskSpace()
         || isSealed.test(run.range())
-        || !isEmpty(run.range())
+        || !isEmpty(run.range(), /* maxSkippedCount= */ 0)
         || !tryWriteFile(run)) {
       memtable.writeBatch(run.writes());
       return 0;
@@ -237,12 +237,14 @@ final class RunIngester {
         == DiskSpace.AVAILABLE;
   }
 
-  boolean isEmpty(Span range) throws RocksDBException {
+  /** Fails as incomplete after {@code maxSkippedCount} deleted entries, unless that is 0. */
+  boolean isEmpty(Span range, long maxSkippedCount) throws RocksDBException {
     try (Slice end = new Slice(range.end().unwrap());
         ReadOptions readOptions =
             new ReadOptions()
                 .setIterateUpperBound(end)
                 .setFillCache(false)
+                .setMaxSkippableInternalKeys(maxSkippedCount)
                 .setTotalOrderSeek(true);
         RocksIterator stored = database.newIterator(readOptions)) {
       stored.seek(range.start().unwrap());

@@ -36,7 +36,9 @@ final class LoadedRanges {
     return SpanSets.findFirstEndingAbove(ranges, range -> range, key);
   }
 
-  /** Returns whether RocksDB has no entry in {@code part}, which overlaps range {@code index}. */
+  /**
+   * Returns true only if RocksDB has no entry in {@code part}, which overlaps range {@code index}.
+   */
   boolean isVacant(int index, Span part) {
     Span vacantEnd = vacantEnds[index];
     if (vacantEnd == null) {

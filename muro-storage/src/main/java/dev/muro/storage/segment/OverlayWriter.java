@@ -111,7 +111,7 @@ public final class OverlayWriter {
    * Creates a writer that inlines no run until {@link #setLoadedRanges}.
    *
    * @param database applies a batch to RocksDB atomically
-   * @param isEmptyInDatabase returns whether RocksDB has no entry in a range
+   * @param isEmptyInDatabase returns true only if RocksDB has no entry in a range
    * @param formatUpgrade see {@link SegmentSealer.Host#prepareForSegments}
    * @param maxInlineBytes bounds the heap that inline segments take
    */
@@ -442,7 +442,9 @@ public final class OverlayWriter {
       if (seal.isAbandoned || failure != null) {
         return false;
       }
-      SortedWrites batch = new SortedWrites(List.of(range));
+      // Each range deletion slows later seeks until a compaction drops it.
+      boolean isVacant = seal.hasOnlySegments && seal.laterWrites.isEmpty();
+      SortedWrites batch = new SortedWrites(isVacant ? List.of() : List.of(range));
       seal.laterWrites
           .subMap(range.start(), range.end())
           .forEach(

@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -147,6 +148,24 @@ final class InlineSegmentTest {
     checkContent(store);
     runQuietPasses();
     checkFilesHoldAllRows();
+  }
+
+  @Test
+  void runsAvoidTheMemtableBeforeManyDeletedRows() {
+    List<Bytes> keys =
+        LongStream.range(1_000_000, 1_010_000)
+            .mapToObj(id -> Bytes.of(4, 0, 0, 1, 0).concat(KeyCodec.encode(id)))
+            .toList();
+    WriteBatch deletions = store.createBatch();
+    keys.forEach(deletions::delete);
+    store.write(deletions);
+    store.drainBuffer();
+    scheduler.runPass();
+    int databaseRowCount = countDatabaseRows();
+    loadCommit(20);
+    assertThat(countDatabaseRows()).isEqualTo(databaseRowCount);
+    loadCommit(1_000_000 / RUN_ROW_COUNT);
+    checkContent(store);
   }
 
   @Test

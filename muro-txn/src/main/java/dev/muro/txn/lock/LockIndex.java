@@ -322,7 +322,9 @@ final class LockIndex {
     List<Lock> sortedLocks =
         packedLocksByHolder.size() <= 1
             ? candidates
-            : candidates.stream().sorted(Comparator.comparing(lock -> lock.range().start())).toList();
+            : candidates.stream()
+                .sorted(Comparator.comparing(lock -> lock.range().start()))
+                .toList();
     for (Map.Entry<LockHolder, PackedWrites> held : packedLocksByHolder.entrySet()) {
       if (!held.getKey().equals(requester)
           && hasConflict(held.getKey(), held.getValue(), sortedLocks)) {

@@ -1,15 +1,15 @@
 package dev.muro.txn.lock;
 
-import dev.muro.txn.protocol.Contender;
-import dev.muro.txn.protocol.TransactionId;
-import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.api.FieldLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.txn.api.FieldLock;
+import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -31,7 +31,12 @@ final class PackedLocksTest {
       // The number of holders rises above the filter's threshold and falls to zero in turn.
       if (heldKeys.isEmpty() || random.nextInt(10) < (step / 100 % 2 == 0 ? 7 : 1)) {
         List<Bytes> keys =
-            random.ints(30, 0, KEY_COUNT).sorted().distinct().mapToObj(PackedLocksTest::createKey).toList();
+            random
+                .ints(30, 0, KEY_COUNT)
+                .sorted()
+                .distinct()
+                .mapToObj(PackedLocksTest::createKey)
+                .toList();
         LockHolder holder = createHolder(step);
         index.addWriteLocks(
             holder,
@@ -44,7 +49,9 @@ final class PackedLocksTest {
         heldKeys.remove(holder);
       }
       List<Lock> locks = new ArrayList<>();
-      random.ints(20, 0, KEY_COUNT).forEach(key -> locks.add(Lock.ofKey(createKey(key), LockMode.WRITE)));
+      random
+          .ints(20, 0, KEY_COUNT)
+          .forEach(key -> locks.add(Lock.ofKey(createKey(key), LockMode.WRITE)));
       int start = random.nextInt(KEY_COUNT);
       Span span = new Span(createKey(start), createKey(start + 5));
       locks.add(new Lock(KeyRange.ofSpan(span), LockMode.SHARED, FieldLock.ALL_FIELDS));
@@ -65,6 +72,7 @@ final class PackedLocksTest {
   }
 
   private static LockHolder createHolder(int number) {
-    return LockTable.createTransientHolder(new Contender(new TransactionId(new NodeId(1), 0, number), number));
+    return LockTable.createTransientHolder(
+        new Contender(new TransactionId(new NodeId(1), 0, number), number));
   }
 }
