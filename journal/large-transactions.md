@@ -88,7 +88,7 @@ A payroll of 50,000 salaries locked the spans of `account` and `posting`, and ev
 | Exclusive key locks, taken late | Locking 50,000 keys takes many rounds, during which the paid accounts wait. |
 | Chunks that carry deltas and conditions, checked under key locks | Chosen. Deltas share their locks, so a paid account accepts transfers until the prepare, and then queues them behind a marker in `DeltaQueues`. |
 
-The leader keeps a staged transaction's keys packed and sorted (`StagedKeys`), up to 16 MiB, and falls back to spans above
+The leader keeps a staged transaction's keys packed and sorted (`StagedKeys`), up to 16 MiB, or 32 MiB for all of a group's, and falls back to spans above
 that. The log holds only spans, so a new leader also falls back to them. A mirror gets up to 4 MiB of the keys.
 
 Two data nodes on two shared cores, 1 GB heaps, 330,000 accounts, single runs:
@@ -101,7 +101,8 @@ Two data nodes on two shared cores, 1 GB heaps, 330,000 accounts, single runs:
 | The same at 2,000/s, sliced, with keys at the mirror | 26, 18 and 18 s; the worst 5 s had a p99 of 1.6 s for reads and 0.7 s for transfers |
 | That payroll's shape, idle, statement by statement | 16 s: insert 4.5, update 2.9, the employer's update 1.4, commit 7.5 |
 
-The target of 2 s is missed. The benchmark's payroll has 100,000 postings, and 7% of its payees are in other regions. It exceeds the 1 MB of a replayable batch, so it
+The target of 2 s is missed. An update of 50,000 balances alone took 2.3 s on three nodes, during which no update of an unpaid account took over 98 ms.
+The benchmark's payroll has 100,000 postings, and 7% of its payees are in other regions. It exceeds the 1 MB of a replayable batch, so it
 locks and reads each new key before it writes it. Its profile is flat and mostly serial: 3.4 s of the leader's loop, 1.6 s of the gateway's, 1.8 s of the session, and 5 s of
 garbage collection. Larger replayable batches would save the reads and the reservations.
 

@@ -35,10 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a batch's query once, and stores its rows in chunks that each belong to one group. */
 final class ChunkWriter {
-  /**
-   * An INSERT of up to 256 rows checks foreign keys at its commit, and so blocks no update of a
-   * parent row.
-   */
+  /** Keeps a chunk's commit a short task of the node loop. */
   private static final int MAX_CHUNK_ROWS = 250;
 
   private static final int MAX_CHUNK_BYTES = 256 << 10;

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 /** The keys of disjoint chunks of writes, without their values or an object per key. */
 final class KeyChunks {
   private final NavigableMap<Bytes, PackedWrites> chunksByFirstKey = new TreeMap<>();
+  private long sizeBytes;
 
   /** Adds the keys of {@code writes}, which are sorted. Idempotent. */
   void addChunk(List<Write> writes) {
@@ -21,12 +22,14 @@ final class KeyChunks {
       keys.add(new Write(write.key(), write.value() == null ? null : Bytes.EMPTY));
     }
     if (!keys.isEmpty()) {
-      chunksByFirstKey.put(keys.getFirst().key(), PackedWrites.pack(keys));
+      PackedWrites chunk = PackedWrites.pack(keys);
+      PackedWrites repeated = chunksByFirstKey.put(keys.getFirst().key(), chunk);
+      sizeBytes += chunk.getSizeBytes() - (repeated == null ? 0 : repeated.getSizeBytes());
     }
   }
 
-  long computeSizeBytes() {
-    return chunksByFirstKey.values().stream().mapToLong(PackedWrites::getSizeBytes).sum();
+  long getSizeBytes() {
+    return sizeBytes;
   }
 
   void addKeysTo(List<Bytes> keys) {

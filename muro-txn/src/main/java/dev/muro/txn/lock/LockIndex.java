@@ -102,6 +102,10 @@ final class LockIndex {
     stagedLocksByHolder.put(holder, keys);
   }
 
+  long computeStagedKeyBytes() {
+    return stagedLocksByHolder.values().stream().mapToLong(StagedKeys::getSizeBytes).sum();
+  }
+
   /** See {@link LockTable#holdWriteLocks}. */
   void addWriteLocks(LockHolder holder, PackedWrites writes) {
     Invariants.check(

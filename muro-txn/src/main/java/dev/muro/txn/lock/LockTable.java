@@ -289,16 +289,20 @@ public final class LockTable {
     StagedKeys keys = holder.getOrCreateStagedKeys();
     if (!holder.getStagedSpans().contains(span)) {
       holder.getStagedSpans().add(span);
-      if (!locksKeys) {
-        keys.lockedSpans.add(span.toRange());
-        holdLocks(holder, List.of(Lock.ofStagedSpan(span)));
-      }
     }
     if (locksKeys) {
       keys.writes.addChunk(writes);
       keys.deltas.addChunk(deltas);
       heldLocks.addStagedLocks(holder, keys);
+    } else if (!keys.locksSpan(span)) {
+      keys.lockedSpans.add(span.toRange());
+      holdLocks(holder, List.of(Lock.ofStagedSpan(span)));
     }
+  }
+
+  /** Returns the size of the keys that {@link #holdChunkLocks} has recorded for all holders. */
+  public long computeStagedKeyBytes() {
+    return heldLocks.computeStagedKeyBytes();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.muro.txn.lock;
 
 import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.StagedSpan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +19,14 @@ public final class StagedKeys {
   /** The spans that are locked whole, and whose keys are not recorded. */
   final List<KeyRange> lockedSpans = new ArrayList<>(0);
 
+  long getSizeBytes() {
+    return writes.getSizeBytes() + deltas.getSizeBytes();
+  }
+
+  public boolean locksSpan(StagedSpan span) {
+    return lockedSpans.contains(span.toRange());
+  }
+
   public boolean mayWriteIn(KeyRange range) {
     return writes.hasKeyIn(range)
         || deltas.hasKeyIn(range)
@@ -29,8 +38,7 @@ public final class StagedKeys {
    * exceeds {@code maxBytes}.
    */
   public boolean tryAddKeysTo(List<Bytes> keys, long maxBytes) {
-    if (!lockedSpans.isEmpty()
-        || writes.computeSizeBytes() + deltas.computeSizeBytes() > maxBytes) {
+    if (!lockedSpans.isEmpty() || getSizeBytes() > maxBytes) {
       return false;
     }
     writes.addKeysTo(keys);

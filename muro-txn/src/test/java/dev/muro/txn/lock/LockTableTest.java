@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
@@ -44,6 +46,25 @@ class LockTableTest {
 
     assertThat(events).containsExactly("granted 2", "granted 1");
     assertThat(table.listHolders()).doesNotContain(younger);
+  }
+
+  @Test
+  void stagedChunksCanChangeFromKeyLocksToTheirSpan() {
+    LockHolder holder = acquire(1, lockKey("z", true));
+    StagedSpan span = new StagedSpan(new Span(Bytes.of('a'), Bytes.of('f')), false);
+    PackedWrites chunk = PackedWrites.pack(List.of(new Write(Bytes.of('a'), Bytes.EMPTY)));
+
+    table.holdChunkLocks(holder, span, true, chunk, List.of());
+    table.holdChunkLocks(holder, span, true, chunk, List.of());
+    assertThat(table.computeStagedKeyBytes()).isEqualTo(chunk.getSizeBytes());
+    table.releaseHolder(acquire(2, lockKey("c", true)));
+    table.holdChunkLocks(holder, span, false, chunk, List.of());
+    acquire(3, lockKey("c", true));
+    assertThat(events).containsExactly("granted 1", "granted 2");
+
+    table.releaseHolder(holder);
+    assertThat(events).endsWith("granted 3");
+    assertThat(table.computeStagedKeyBytes()).isZero();
   }
 
   @Test

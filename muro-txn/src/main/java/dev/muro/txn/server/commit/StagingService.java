@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.lock.StagedKeys;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * the transaction ends, so its prepare needs only the spans, which a later leader locks whole.
  */
 public final class StagingService {
+  /** Beyond this size of the keys of all its large transactions, a group locks their spans. */
+  private static final long MAX_KEY_BYTES = 32 << 20;
+
   private final GroupContext group;
   private final NodeServices node;
   private final LeaderGate gate;
@@ -123,7 +127,8 @@ public final class StagingService {
    * @param requested what must be available
    * @param held those of {@code requested} that are held as single locks, on whole values
    */
-  private record ChunkLocks(CommitPart deltas, List<Lock> requested, List<Lock> held) {}
+  private record ChunkLocks(
+      CommitPart deltas, List<Lock> requested, List<Lock> held, boolean locksKeys) {}
 
   private ChunkLocks listLocks(Request.StagePart request, @Nullable LockHolder holder) {
     CommitPart part = request.part();
@@ -142,16 +147,18 @@ public final class StagingService {
             locks.hasFieldReaders()
                 ? writeFields.narrowLocks(held, deltas, request.contender())
                 : held);
-    if (request.locksKeys()) {
+    boolean locksKeys = request.locksKeys() && locks.computeStagedKeyBytes() < MAX_KEY_BYTES;
+    StagedKeys keys = holder == null ? null : holder.findStagedKeys();
+    if (locksKeys) {
       for (Write write : part.writes()) {
         if (!write.isDelta()) {
           requested.add(PartLocks.toLock(write));
         }
       }
-    } else if (holder == null || !holder.getStagedSpans().contains(request.span())) {
+    } else if (keys == null || !keys.locksSpan(request.span())) {
       requested.add(Lock.ofStagedSpan(request.span()));
     }
-    return new ChunkLocks(deltas, requested, held);
+    return new ChunkLocks(deltas, requested, held, locksKeys);
   }
 
   private void stageUnderLocks(
@@ -171,7 +178,7 @@ public final class StagingService {
             : PackedWrites.pack(
                 request.part().writes().stream().filter(write -> !write.isDelta()).toList());
     locks.holdLocks(holder, needed.held());
-    locks.holdChunkLocks(holder, request.span(), request.locksKeys(), plainWrites, deltas);
+    locks.holdChunkLocks(holder, request.span(), needed.locksKeys(), plainWrites, deltas);
     reservations.reserveDeltas(holder, deltas);
     InsertCheck check = InsertCheck.checkInserts(group, log, plainWrites);
     if (check.presentKey() != null) {
