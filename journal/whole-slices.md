@@ -99,7 +99,7 @@ The tellers' p99 of that run says little, since the load generator itself lagged
 
 With 9e4a611e, three sites reached the history while the others still loaded accounts. Their first loads started no rewrite, for a reason that was logged only at the debug level, and loaded 8.6 million rows unsliced.
 The rewrite began 36 s later, had to move those rows, and kept all 164 loads waiting for 275 s. A load could not tell a slow start of that rewrite from an open migration, and gave up after 3 s or after one transient error.
-Now one load decides under a lock of the table, the others wait for it, and transient errors are retried and logged. That was not run on 41 sites.
+Now one load decides under a lock of the table, the others wait for it, and transient errors are retried and logged. That ran on seven local sites, but not on 41.
 
 ## Converting an existing table
 
@@ -115,6 +115,10 @@ One idle node converted c18afc5e's 5 million postings after `--finalize`, at a l
 | Cutting all 24 months in one rewrite, as a first version did below 256 MiB | About 4 minutes, of which 78 s copied and the rest deleted | Up to 882 |
 
 A moved row costs eleven times its sealed size until its copy is sealed and its deleted version is collected. So a cut now moves a tenth of the sealed table at any size, and a twentieth if it has documents.
+
+A second run with that rule cut one to three months in 25 to 65 s each. I stopped it after ten cuts and 9 minutes, with about a third of the months left; the benchmark's checks, audits included, passed in that state.
+During the first cut, tellers at 3,000 operations/s missed nothing, with a p99 of 5.5 ms for reads and 29 ms for transfers. **The target of a tenth more disk was missed:** the store of 312 MB reached 489 MB while the old slice was
+first sealed, and up to 363 MB during the cuts. Compactions probably weigh more in a store this small, but no larger one was converted.
 
 With the default layout, 0 of 38 inserts timed out while a `DELETE` removed the oldest month of 3 million postings.
 
