@@ -77,3 +77,7 @@ Such blocks are no longer kept, and it takes 98 to 174 ms on another machine. It
 The earlier errors of 25 and 29% were from a busy machine. On an idle one they were 7% for time and 27% for bytes, with 44 of 50 plans within 1.2x in single
 executions. A task's fixed bytes rose from 2,400 to 3,300, fitted on the same queries, which gave 11%. The five plans that miss are two selective audits at the
 head office and three exposure joins.
+
+With 2 billion postings, one audit's Bloom filter sent twice the bytes that it saved. The planner now prices the merge at the gateway, and the filter's copy to each site. A microbenchmark on a shared machine took 104 to 129 ns to collect a key and 121 ns to merge it.
+For 41 sites and 3 million keys, the model then gives 218 MB and 1.2 s with a filter, against 117 MB and 0.31 s without, and chooses none. For 300,000 keys it keeps the filter, at 23 MB against 66. These plans were not run.
+Beside the tellers on 41 sites, audits still took 8 to 18 times their predicted time at 9e4a611e.

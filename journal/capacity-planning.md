@@ -14,7 +14,7 @@ With 2 billion postings, one node led both groups of the hot region at 98% while
 | A curve per node from modelled work to measured utilization | Chosen. The model supplies the mix and the roles, and the measurement supplies speed, misses and batching. |
 
 I first took a power of the work, with a fitted exponent. But the exponent fell from 0.66 to 0.37 as the node filled, so it put the capacity too low. The cost per request instead falls linearly
-with the utilization u, as 1 + r × (1 − u): only a request that finds the node idle pays for waking it. The default r of 2.5 is from the first table's last two points.
+with the utilization u, as 1 + r × (1 − u): only a request that finds the node idle pays for waking it. The first default r, 2.5, was from the first table's last two points.
 
 pgbench sent 30 point reads per 4 updates to 100,000 rows on one node, with the quick compiler, on a shared machine. Each row is one run of 50 s. The capacity is that of a closed loop, before and after.
 The last column is computed from the same measurements with r = 2.5, and was not run.
@@ -31,12 +31,32 @@ The last column is computed from the same measurements with r = 2.5, and was not
 So the target of 20% is met from 45% utilization on the node that r was fitted to, and about met from 41% on the other. From a twentieth of the capacity, the prediction is 20 to 60% too low,
 because timers and compilation count as requests. Sites of several nodes and a lost site were tested only in virtual time.
 
+### With the bank
+
+Three sites ran `muro bench payday` and then `muro bench capacity`, with 60,000 accounts and 4 million postings, once for each shape. The nodes had their own cores, but the client shared four with other clusters, on a busy machine.
+The prediction is that of `show_headroom()` at the end of payday and at the start of the second run. The measured rate is the hot site's highest in 5 s.
+
+| Nodes of a site | Bound of r | Payday's rate; utilization | Predicted | Measured | Within 20% |
+|---|---|---|---|---|---|
+| One of two cores | 5 | 12,000; 0.7 | 35,000 to 38,000; earlier in payday 25,000 | 24,000 | No |
+| Two of one core | 5 | 12,000; 0.95 | 19,000 to 23,000; earlier 13,000 | 18,700 | Mostly |
+| Two of two cores | 1.5 | 20,400; 0.65 | 41,000 to 45,000; earlier 29,000 | Over 31,000, which saturated the client | Unknown |
+
+The first row is why r is now at most 1.5: a node's constant work looks like a high r. With 1.5, that row's point gives 25,000, and the points of the first table at 41 to 76% give from 27% too little to 15% too much (computed).
+The first two shapes were not run again.
+
+On 41 sites, a site at 500 operations/s got a capacity of 4,000, and then served 20,400. Timers and reports were most of its measured time. So a period with less than 0.05 modelled cores is now ignored, and the model's figure applies.
+That change was tested only in virtual time.
+
+### Fitting
+
 A period counts only if the work was steady before and after it, since the sample window lags the utilization.
 The median of five periods omits compilation and single audits.
 
 A saturated leader uses the site's present ratio of measured to modelled work instead, because it needs no extension. It moves a whole group only, so that no commit gains a phase.
 
-The allocator leaves the standby only before an announced peak. A successor has no samples and cold code, which I judged worse than its work on a standby that has yet to be needed. That was not measured.
+Since 142a9b43, placements are priced with the median node's cost at saturation, which the curves give without the cost of waking. New copies prefer the faster nodes, and work at a standby is priced at the utilization that it would have after a takeover.
+The curves are stored with the allocator's memory. All of this was tested only in virtual time.
 
 ## Measuring moves
 
@@ -48,6 +68,6 @@ On a running cluster the first version recorded no latency at all: the filter of
 
 ## What remains
 
-- The curves are not stored, and placements are still priced with constant unit costs. The queue at a busy node and the standby's capacity are predicted, but move nothing.
-- Few thresholds became prices: the size of a group, the confirmation of spikes, and the commit rate that forbids leases.
+- The prediction varies by half within one payday, as the first steady periods replace those of the warm-up.
+- Few thresholds became prices: the size of a group, the confirmation of spikes, the commit rate that forbids leases, and a copy at a peak. About 200 constants remain, most of them parameters of estimators and bounds. The target was half of 187.
 - An audit's gateway is the node that its client chose, also at a hot site.

@@ -10,7 +10,23 @@ On seven sites, the allocator missed a forced layout by 2.8 times for payee chec
 | One site updates a child table of every region. | No candidate placed a child table apart from its parent. |
 | Spikes of 25 s rotate among three sites. | A timer of 40 s rejected them, whatever they cost. |
 
-## Measured
+## Measured with `muro bench`
+
+Seven sites of one node ran with the quick compiler, on four cores that they shared with a second cluster, on a busy machine. Every answer was right. The figures are mean response times in ms, one for each run.
+
+| Scenario | `sequential` | `joint` | `expert` | Ratio | Target |
+|---|---|---|---|---|---|
+| `payee-check` | 24.9 | 9.1, 9.5, 8.9 | 8.8, 8.1, 8.6 | 1.03 to 1.17 | 1.25: met |
+| `card-switch` | 37.1 | 8.3, 9.8, 7.2 | 9.2, 9.4, 8.6 | 0.84 to 1.05 | 1.25: met |
+| `column-update` | Not run | 24.3, 25.3, 28.3 | 25.4, 24.4, 24.8 | 0.96 to 1.14 | |
+| `rotating-spikes`, before 4685ef24 | Not run | 21.4, 24.9, 21.6 | 16.3, 15.8, 16.3 | 1.31 to 1.58 | 1.5: missed once |
+| `rotating-spikes`, with it | Not run | 21.9, 21.8 | Those above | 1.34 to 1.39 | 1.5: met in two runs |
+
+- In the spike run that missed, the best move without a copy was a read lease, in a window between two spikes. That ended the competition. `SpikePlanner` no longer grants leases.
+- `column-update` needs a new cluster for each run. On the first one's cluster, two further runs took 96 and 101 ms: the back-off after a rewrite knows a table only by its name.
+  One run took 34.6 ms beside a build on the same cores, and was stopped before its `expert` half.
+
+## Measured earlier, with pgbench
 
 Seven sites of one node ran on two cores of a shared machine, under open-loop pgbench, which checks no answers. Each figure is the mean response time of one run. Those of 0.6.0 are from an earlier day.
 
@@ -22,9 +38,17 @@ Seven sites of one node ran on two cores of a shared machine, under open-loop pg
 | The same, nine with a round every second on the last 2 s | | 23.8 ms | | 1.5 times: missed |
 
 The forced schedule knows each spike's start and has its copies already. Each second until a leader follows adds about 2.2 ms (computed), and the target leaves three.
-Reports once a second, two of them as evidence, and the transfer take about that long, and the first three spikes also wait for their copies. The next step is that the leader itself notices where its requests come from.
+Reports once a second, two of them as evidence, and the transfer take about that long, and the first three spikes also wait for their copies.
 
-Column groups still cannot follow their own users: a row's lock is in group 0.
+## Column groups
+
+An update of one column locked the row in group 0, so a group at the writer's site gained nothing. A group of fixed-size columns now has its own locks and deltas, and `ColumnWriters` offers one to a site that alone updates those columns.
+Such an update fell from 180 to 24 ms. `FOR UPDATE` must lock these groups too, which would be too costly for documents; hence the limit to fixed sizes. A read still needs group 0.
+
+## Lookups at a site's copies
+
+An adaptive snapshot reads at leaders, with one round trip for each round of lookups. A fixed snapshot can read the site's copies after two in all. `SiteCopyReads` measures one execution in 32, and chooses the cheaper for each plan.
+In virtual time, the chain of `SiteCopyReadTest` fell from 256 to 126 ms. It was not run on a cluster, and the allocator creates no copy for it.
 
 ## Leases by key
 
@@ -50,6 +74,7 @@ three seconds without its leader, and 15 minutes of a larger majority. The bound
 | Three copies and the timer | 1.45 to 1.50 | 2.39 to 2.74 |
 | By price | 1.13 to 1.23 | 1.32 to 1.44 |
 | The same on the last 2 s once sites compete | 1.12 to 1.21 | 1.32 to 1.42 |
+| On the newest report, and without the home site's followers once that pays | 1.12 to 1.21 | 1.29 to 1.47 |
 
 The former mode `follow-spikes` scored 1.14 to 1.49 here, but it kept the timer, and so ignored spikes of 25 s. It is now part of `joint`.
 This reverses [an earlier decision](bugs/rotating-spikes-add-copies.md) for three copies: a site's copy is now bounded by its price, and is made once.
@@ -58,6 +83,8 @@ This reverses [an earlier decision](bugs/rotating-spikes-add-copies.md) for thre
 |---|---|
 | The history that a first stage left behind forgot the spikes, and dropped its home copy. | Parts inherit the competing sites. |
 | With six copies, a seventh site with lasting demand never got the leader. | After 150 s it replaces the copy of the oldest spike. |
+| Removed followers freed copies for every passing site. Counting them against the bound scored 1.6 with five guests. | They count only against a site's first spike. |
+| After an outage, the returned site's backlog looked like a spike, and took the leaders of other regions. | For 15 s after a node fails or returns, no settled group is split by origin or follows a spike. Tested only in virtual time. |
 | Without samples of a root table, its children looked like another site's, and were split from it. | The root then counts as used by the group's busiest site. |
 
 A site counts as the busiest only by its rate less two standard errors. At a peak, one of its samples stands for hundreds of requests.
