@@ -30,6 +30,12 @@ final class CpuCurveFitter {
   /** Above it, the reported utilization is capped, and refused requests count as work. */
   private static final double MAX_UTILIZATION = 0.97;
 
+  /**
+   * Below this modelled work, timers and reports take most of a node's CPU time, and the model's
+   * own figure is nearer to its capacity.
+   */
+  private static final double MIN_WORK_CORES = 0.05;
+
   private static final class Node {
     private double workCoreSeconds;
     private double busySeconds;
@@ -122,7 +128,7 @@ final class CpuCurveFitter {
   }
 
   private static boolean isUsable(Point point) {
-    return point.workCores() > 0
+    return point.workCores() >= MIN_WORK_CORES
         && point.utilization() > 0
         && point.utilization() < MAX_UTILIZATION;
   }

@@ -92,6 +92,16 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void constantWorkOfAQuietNodeIsNoCostOfItsRequests() {
+    cluster.restartAllocator(false);
+    cluster.topology.getSites().forEach(site -> cluster.setUtilization(site.value(), 0.3));
+    cluster.run(60, createEvenLoad(500 * SITE_COUNT));
+
+    assertThat(cluster.getCpuCurves().computeCapacityCores()).isEmpty();
+    assertThat(predictUtilization(20_000, null)).isNotEmpty().allMatch(NodeUtilization::fits);
+  }
+
+  @Test
   void unitCostsAreFittedToTheNodes() {
     FittedCosts costs =
         new FittedCosts(cluster.describeCluster(), cluster.getCpuCurves().computeCapacityCores());
