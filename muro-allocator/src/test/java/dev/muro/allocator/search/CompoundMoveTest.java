@@ -291,16 +291,17 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
 
   @Test
   void backlogOfAReturnedSiteMovesNoOtherRegion() {
+    cluster = new SyntheticCluster(SITE_COUNT, 1, 1_000_000);
     cluster.run(120, createEvenLoad(OPERATIONS_PER_SECOND));
     cluster.loseSite(new SiteId(1));
     cluster.run(20, createEvenLoad(OPERATIONS_PER_SECOND));
     cluster.restoreSites();
     List<Source> backlog = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
-    backlog.add(createTellers(1, 4, 3 * OPERATIONS_PER_SECOND / SITE_COUNT));
+    backlog.add(createTellers(1, 2, 8 * OPERATIONS_PER_SECOND / SITE_COUNT));
 
     for (int second = 0; second < 30; second++) {
-      cluster.run(1, second < 6 ? backlog : createEvenLoad(OPERATIONS_PER_SECOND));
-      assertThat(getRegionPlacement(4).leader()).as("second %d", second).isEqualTo(new SiteId(4));
+      cluster.run(1, second < 10 ? backlog : createEvenLoad(OPERATIONS_PER_SECOND));
+      assertThat(getRegionPlacement(2).leader()).as("second %d", second).isEqualTo(new SiteId(2));
     }
   }
 
