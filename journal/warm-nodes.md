@@ -18,7 +18,7 @@ So the misses and the stalls of seconds are meaningful, and the latencies are no
 | The same with slices | Yes | 1 | 32 s | Had no backlog after 5 s. Its loops later stalled twice, for 1.0 and 0.5 s. The first stall coincides with a profiler's detachment, and the second has no known cause. |
 | 13c3326d, without a profiler | Yes | 1 | 1.95 s | The same without stalls. Its session loops' delay had a p99 of 3 ms. |
 
-So **a cheap miss matters more than any preparation**: see [tails or seeks](resident-tails.md#tails-or-seeks). The gain of standby mirrors by themselves was not measured.
+So on `deep`, **a cheap miss matters more than any preparation**: see [tails or seeks](resident-tails.md#tails-or-seeks). The gain of standby mirrors by themselves was not measured.
 In the second run, the standby's neighbor had 36 misses in 600,000 reads of its mirrors. A mirror that starts empty had 12,700 a second [before](failover-at-the-peak.md).
 
 | Option for the standby's neighbor | Verdict |
@@ -26,6 +26,12 @@ In the second run, the standby's neighbor had 36 misses in 600,000 reads of its 
 | Copy faster after the failover | 520 MB cost both nodes seconds of CPU time while they drain the backlog. |
 | A second replica in each site | A third more disk and apply work, all year. |
 | **A mirror of the follower, without a lease** | Chosen. It costs a batch every 62 ms, and only while the leader reports a peak. The elected follower keeps the feed, so its first batch grants the lease. |
+
+## The full bank
+
+**On 41 sites, 9e4a611e missed 255,000 operations, or 6% of the run.** The election took 1 s, and the standby answered 22,000 to 25,000/s for 10 s. Then the backlog grew the heap of its mirror's node,
+whose limit for resident spans fell from 681 to 327 MiB, beside 473 MiB of hints. It stayed at 9,000 to 18,000/s. The clients returned 15 s after the site.
+So the results on `deep` do not carry over. The next steps are smaller [hints](#hints), and a minimum for the spans that a backlog cannot take.
 
 ## The return
 
@@ -86,7 +92,7 @@ For 30 million accounts, these would save memory without that cost (computed):
 | The hint of an IBAN is the account number | 115 MB |
 | A retrieval structure with 6 bits of fingerprint, in place of buckets with 16 | 110 MB |
 
-Both change a stored format. With cheap misses of tails, a node no longer needs that memory to survive a failover.
+Both change a stored format. [The full bank](#the-full-bank) needs that memory in a failover.
 
 ## What remains
 
