@@ -87,6 +87,16 @@ and 1.07 query threads waited for its cores. Chunks of column segments now leave
   segment first reads it (255 µs). The log now fills the last page (187 µs).
 - The key filter's thread took 0.4 to 0.7 cores on two nodes throughout each run of the first two series. It no longer appears in 782d3b42.
 
+## Outage, capacity and restart without slices
+
+These are single runs of 15b164a7 on a quiet machine, seed 16421, **without audits**. The load took 655 s. Each run restored that data, started all nodes and had 45 s of warm-up.
+
+| Scenario | Result |
+|---|---|
+| `outage`, 84 s | 15.3% missed. The standby's `hq-1` took 1.91 cores, and never reached home latency. Other sites had stalls of up to 1.7 s throughout the 28 s. The return took 20 s. Every answer was right. |
+| `capacity`, 72 s | 43,000 to 47,000 answers a second, but the p99 of each 5 s was over 0.2 s from 19,000/s on. Every answer was right. |
+| `restart`, 150 s | 24 operations were missed in the first 27 s of the restarts. Then the cluster answered 2,400 to 5,400 of 22,000/s for the remaining 60 s. The summary script failed, so the check's result is not known. |
+
 ## Simulation sweeps of the same builds
 
 | Commit | Runs of new seeds | Failures |
