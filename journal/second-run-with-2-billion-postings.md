@@ -100,7 +100,7 @@ These are percent of the nodes' 164 cores, until 90% of the sites had finished. 
 
 ## The load
 
-**The first load's layout lost a race.** `r01` reached the postings 80 s before most sites. Its first `COPY` requests waited, and the rewrite that slices the empty table began only 36 s later. Meanwhile the other connections of `r01`, `r02` and `r04`
+**The first load's layout lost a race.** `r01` reached the postings about 90 s before the median site. Its first `COPY` requests waited, and the rewrite that slices the empty table began only 36 s later. Meanwhile the other connections of `r01`, `r02` and `r04`
 loaded 8.6 million rows unsliced. The rewrite had to copy those, which took 94 s, and delete the old entries, which took 168 s. Every `COPY` of every site waited for it. defa2030 lets one load decide while the others wait.
 
 **Followers of several regions slowed down for good.** Sites loaded 50,000 to 200,000 postings a second, but `r01` and `r02` fell to 14,000, because their common follower `hq-1` was behind. At first it applied the rewrite's deletions, with a read of RocksDB for each.
