@@ -37,8 +37,7 @@ class BlockSimulationTest {
 
     assertThat(blocks.countEvents(Event.LOST_GUARDS)).isZero();
     assertThat(blocks.countEvents(Event.GUARD_WAITS)).isPositive();
-    // A round still ends without a group that takes over 1 s to answer.
-    assertThat(blocks.countEvents(Event.INCOMPLETE_ROUNDS)).isLessThan(5);
+    assertThat(blocks.countEvents(Event.INCOMPLETE_ROUNDS)).isZero();
     assertThat(blocks.getRefusedCount()).isZero();
     assertThat(blocks.getCompletedCount()).isEqualTo(BLOCK_COUNT);
   }
