@@ -4,7 +4,7 @@ The smaller profiles have a tenth of an account's postings, and hid that c18afc5
 146 million postings, scattered identifiers, and 20,400 operations/s at `r01`. Each series had a 32-core AMD EPYC virtual machine to itself; steal at the hot site averaged at most 0.3%.
 A run has 60 s of warm-up and 72 s of measurement. Every answer of every run was right.
 
-**The tellers now keep up, but the audits do not finish.** So the tellers' figures of the new builds are not measured beside the same audit work as those of c18afc5e.
+**The tellers keep up, but their p99 does not reliably meet 2 and 8 ms.** [The last runs](#with-slices-by-default) have sliced histories. In the earlier ones the audits did not finish, so their tellers were not measured beside the same audit work as those of c18afc5e.
 
 ## All runs
 
@@ -86,6 +86,25 @@ and 1.07 query threads waited for its cores. Chunks of column segments now leave
   397 MB, took as long as with small folios (195 against 181 to 206 µs), and the shared device counted 81 MB in its quietest run. That test did show a real cost: a sync into an evicted page of a reused
   segment first reads it (255 µs). The log now fills the last page (187 µs).
 - The key filter's thread took 0.4 to 0.7 cores on two nodes throughout each run of the first two series. It no longer appears in 782d3b42.
+
+## With slices by default
+
+All runs follow a restart, missed nothing, and had every answer right. The first two builds ran alternately, each on its own load of seed 31098. The third ran on another machine, with seed 31310.
+
+| Build | Load | Stores | Home read p99, ms | Home transfer p99, ms | Audits answered |
+|---|---|---|---|---|---|
+| 15b164a7, unsliced | 670 s | 28 GB | 1.5, 2.0, 1.0 | 8.4, 8.4, 5.5 | 24, 1, 17 |
+| f8a7e09f | 385 s | 6.8 GB | 3.1, 3.3, 1.6 | 10, 133, 7.0 | 15, 16, 11 |
+| 34c88377 | 339 s | 6.9 GB | 5.4, 1.8, 3.0 | 14, 6.4, 8.3 | 35, 33, 34 |
+
+**The tellers' p99 is worse with slices.** I had blamed the audits' tasks on `r01-2`. In 34c88377 they take under 0.02 cores there, and the p99 is no better.
+That node's sessions take 0.77 cores instead of 0.68, and its node loop 0.62 instead of 0.59, so it has less slack. Which change costs that is not isolated. The worst 10 s are at or just after the ramp, during which two to four leaders move.
+
+| One run each | Result |
+|---|---|
+| `--read-form mixed`, 34c88377 | Nothing missed, but both hot nodes are full: sessions take 0.95 to 0.99 cores. Home reads had a p50 of 16 ms and a p99 of 4 s. So blocks and literals cost too much for the peak, whatever the caches. |
+| `outage`, f8a7e09f | 3 operations missed. Other sites stalled for at most 1.7 s, and the displaced clients had home latency after 5 s. After the return, the slowest took 2.2 s. |
+| `capacity`, f8a7e09f | About 40,000/s at saturation, with windows of 37,000 to 44,000. The p99 was 16 to 74 ms up to 28,000/s, and 184 ms at 32,000. |
 
 ## Outage, capacity and restart without slices
 

@@ -44,4 +44,22 @@ So `muro bench overload` now drops a request that gets no connection within 50 m
 
 ## Results
 
-On the shared machine, the chosen design served 10,600 to 22,600/s in windows of 5 s, and refused 1,700 to 4,500/s after 1.3 to 2.5 s. `/health` took 1 to 103 ms. The node's log waited a second for the disk in one of those two runs, so they say little.
+**The aim is missed.** These are one run each of `overload --capacity 40000` on `deep`, on an idle machine, after a restart and 45 s of warm-up. The hot site's two nodes got 120,000/s for 24 s. Every answer was right.
+The ranges are those of the four whole windows of 5 s.
+
+| Build | Served/s | Their p99, ms | Refused/s | Their p99, s | Dropped by the pool/s | The loops' allocation stalls | p99 from 6 s after the end |
+|---|---|---|---|---|---|---|---|
+| 34c88377 without acb673b9 | 22,300 to 25,900 | 690 to 980 | 5,100 to 5,500 | 2.0 to 2.8 | About 91,000 | 3.3 s | 7 to 14 ms |
+| 34c88377 | 23,200 to 30,600 | 550 to 1,520 | 5,700 to 6,100 | 2.0 to 2.6 | About 88,000 | 2.8 s | 17 to 83 ms, with further refusals |
+
+That is 56 to 65% of the capacity, which was measured on 1,229 connections. c18afc5e was not run beside them, so no gain in throughput is shown. In the last 5 s window of the overload, which includes its end, only 15,000 to 16,000/s were served.
+On a shared machine, `/health` took 1 to 620 ms during overloads.
+
+## What remains
+
+- **The collector falls behind.** With both cores full, young cycles take 1 to 3 s instead of 0.2 s, the heap fills, and the loops stall in allocations. The watchdog then replaces the stalled carrier.
+  I guessed that the collector lacked priority, and acb673b9 gave it ordinary priority above 60% of the heap. The table shows no clear gain and a later recovery, so it was reverted.
+  Next, measure what a request allocates, and whether a cycle waits for handshakes with idle-priority threads.
+- **The node's own queue is full too,** with 230 requests waiting on average at the leader. It still sheds only after 1 s, and then after 100 ms. One detector for both queues was not tried.
+- **Slow statements escape the priorities.** A session that computes for long runs on a pool, which now has an `ArrivalQueue` too (f39ddb78). With 2,500 sessions and statements of 1 ms, `low` still got 5.8 transactions a session against 7.3,
+  and `high` had a p99 of 5.6 s, in one run. The cause is not known. Their later steps pass the pool in order of arrival, and the pool starts a thread for each overdue task.
