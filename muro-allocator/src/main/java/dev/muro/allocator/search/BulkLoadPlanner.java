@@ -115,7 +115,7 @@ final class BulkLoadPlanner {
     LoadedRanges loaded = new LoadedRanges(workload.bulkBatches(), round.cluster.families());
     scatteredCuts =
         writes.stream().mapToLong(KeyAccess::byteCount).sum() >= MIN_SCATTERED_BYTES
-            ? loaded.findScatteredCuts()
+            ? loaded.findScatteredCuts(round.topology.getNodeIds().size())
             : Map.of();
     for (LoadedRanges.Range range : loaded.findRanges()) {
       Map<GroupId, GroupState> owners = new TreeMap<>();
@@ -237,7 +237,7 @@ final class BulkLoadPlanner {
     SiteId loader = history.getLoaderSite();
     List<List<Span>> scatteredParts = findScatteredParts(group);
     if (!parts.isEmpty() || !scatteredParts.isEmpty()) {
-      scatteredParts.forEach(part -> round.histories.createPartHistory(part).allowSpreading());
+      scatteredParts.forEach(part -> round.histories.createPartHistory(part).recordScatteredCut());
       parts.forEach(
           (site, spans) -> round.histories.createPartHistory(spans).recordFirstLoader(site));
       round.splitGroup(

@@ -25,7 +25,12 @@ final class LoadedRanges {
   private static final double MIN_LONG_RUN_SHARE = 0.8;
 
   /** Every transaction of the load has a participant in each part. */
-  private static final int MAX_SCATTERED_PART_COUNT = 6;
+  private static final int MAX_SCATTERED_PART_COUNT = 32;
+
+  /** A part has three copies, and a table often has a second such index. */
+  private static final int NODES_PER_SCATTERED_PART = 4;
+
+  private static final int MIN_SAMPLES_PER_SCATTERED_PART = 4;
 
   private static final int MIN_SCATTERED_SITE_COUNT = 4;
   private static final int MIN_SCATTERED_RUNS_PER_SITE = 4;
@@ -56,16 +61,21 @@ final class LoadedRanges {
    * Returns even cuts of the families whose keys several sites write at random, such as a global
    * index. Their first samples already show the final distribution.
    */
-  Map<Family, KeyCuts> findScatteredCuts() {
+  Map<Family, KeyCuts> findScatteredCuts(int nodeCount) {
+    // A family is cut once, when only the fastest sites may have begun.
+    long partCount =
+        Math.min(
+            MAX_SCATTERED_PART_COUNT,
+            Math.max(loaderCount / 2, nodeCount / NODES_PER_SCATTERED_PART));
     Map<Family, KeyCuts> cuts = new LinkedHashMap<>();
     runsByFamily.forEach(
         (family, runs) -> {
           long siteCount = runs.stream().map(run -> run.getFirst().origin()).distinct().count();
           Map<Bytes, Double> weights = new LinkedHashMap<>();
           runs.forEach(run -> weights.put(run.getFirst().firstValue(), 1.0));
-          long partCount = Math.min(MAX_SCATTERED_PART_COUNT, loaderCount / 2);
           if (siteCount >= MIN_SCATTERED_SITE_COUNT
-              && weights.size() >= MIN_SCATTERED_RUNS_PER_SITE * siteCount) {
+              && weights.size() >= MIN_SCATTERED_RUNS_PER_SITE * siteCount
+              && weights.size() >= MIN_SAMPLES_PER_SCATTERED_PART * partCount) {
             cuts.put(family, KeyCuts.findAtDepth(weights, 1, (double) partCount));
           }
         });

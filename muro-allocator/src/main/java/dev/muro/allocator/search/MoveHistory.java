@@ -121,6 +121,9 @@ final class MoveHistory {
 
   private boolean hasSpread;
 
+  /** Whether the group is one of the equal parts of keys that all sites load. */
+  private boolean isScatteredPart;
+
   /** By how many nodes each copy has yet to move within its site, away from the other parts. */
   private int nodeOffset;
 
@@ -209,6 +212,15 @@ final class MoveHistory {
   void allowSpreading() {
     maySpread = true;
     hasSpread = false;
+  }
+
+  void recordScatteredCut() {
+    allowSpreading();
+    isScatteredPart = true;
+  }
+
+  boolean isScatteredPart() {
+    return isScatteredPart;
   }
 
   boolean isPlacedByLoad() {

@@ -109,7 +109,11 @@ final class SizePlanner {
         !hasClients
             && history.getLoaderSite() == null
             && round.alignment.findAnchor(group).isEmpty();
-    long maxLoadedBytes = Math.max(shareBytes, favorsLoader ? BulkLoadPlanner.MAX_MOVED_BYTES : 0);
+    // A split or move of a scattered part would pause the commits of all sites.
+    long maxLoadedBytes =
+        Math.max(
+            shareBytes,
+            favorsLoader || history.isScatteredPart() ? BulkLoadPlanner.MAX_MOVED_BYTES : 0);
     List<List<Span>> parts;
     if (group.sizeBytes() > SizeLimits.MIN_LIMIT_BYTES) {
       parts = findPartsOfLargeGroup(workload);

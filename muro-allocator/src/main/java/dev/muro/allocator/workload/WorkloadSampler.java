@@ -88,13 +88,15 @@ public final class WorkloadSampler implements WorkloadObserver {
     }
   }
 
-  private static List<KeyAccess> listBulkWrites(WorkloadSample sample) {
+  private List<KeyAccess> listBulkWrites(WorkloadSample sample) {
     List<Bytes> keys = sample.writtenKeys();
     List<KeyAccess> accesses = new ArrayList<>();
     if (keys.size() > MAX_KEY_COUNT) {
+      // The keys are sorted, so all commits of scattered keys would yield the same quantiles.
+      int offset = random.nextInt(keys.size());
       List<Bytes> thinned =
           IntStream.range(0, BULK_KEY_COUNT)
-              .mapToObj(index -> keys.get(index * keys.size() / BULK_KEY_COUNT))
+              .mapToObj(index -> keys.get((index * keys.size() + offset) / BULK_KEY_COUNT))
               .toList();
       addAccesses(
           accesses, thinned, KeyAccess.Kind.BULK_WRITE, COMMIT_ROUND, sample.writtenBytes());

@@ -39,11 +39,11 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
             span ->
                 assertThat(KeyCodec.decode(StorageKeys.getSuffix(span.start())))
                     .hasSizeLessThan(2));
-    // The index has six groups, and the initial group remains.
-    assertThat(cluster.getGroups()).hasSize(41 + 6 + 1);
+    // The index has a group per four nodes, and the initial group remains.
+    assertThat(cluster.getGroups()).hasSize(41 + 20 + 1);
     assertThat(cluster.moves)
         .filteredOn(move -> move.copiedBytes() > 0)
-        .hasSizeLessThanOrEqualTo(41 + 6);
+        .hasSizeLessThanOrEqualTo(41 + 20);
   }
 
   @Test

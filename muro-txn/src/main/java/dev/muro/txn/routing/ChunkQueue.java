@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
  */
 public final class ChunkQueue {
   private final NodeServices node;
-  private final LoadThrottle throttle = new LoadThrottle();
+  private final LoadThrottle throttle = new LoadThrottle(/* maxDebtNanos= */ 0);
   private final ArrayDeque<Runnable> chunks = new ArrayDeque<>();
   private boolean isScheduled;
 

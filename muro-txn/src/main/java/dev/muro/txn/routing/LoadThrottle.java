@@ -1,6 +1,10 @@
 package dev.muro.txn.routing;
 
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.Write;
+import java.util.List;
 
 /**
  * Spaces the large commits of all groups of a node. Each takes the node loop for tens of
@@ -9,7 +13,10 @@ import dev.muro.txn.protocol.Timeouts;
  */
 public final class LoadThrottle {
   /** A commit with more writes is part of a load. */
-  public static final int MAX_SMALL_WRITE_COUNT = 512;
+  private static final int MAX_SMALL_WRITE_COUNT = 512;
+
+  /** A held commit is tried again after this long, since no event reports the end of a gap. */
+  public static final long POLL_NANOS = 10 * Timeouts.MILLISECOND;
 
   /**
    * The gap after a commit, as a share of the time that admitting it took. The loop needs it for
@@ -23,8 +30,27 @@ public final class LoadThrottle {
   /** A pause admits 5,000 writes a second, which delay no split or move. */
   private static final long PAUSED_WRITE_NANOS = Timeouts.MILLISECOND / 5;
 
+  private final long maxDebtNanos;
   private long nextStartNanos = Long.MIN_VALUE;
   private long nextPausedStartNanos = Long.MIN_VALUE;
+
+  /**
+   * Commits start back to back until the gaps that they owe reach {@code maxDebtNanos}. That should
+   * be the time after which a held commit is tried again, or else short commits would wait too
+   * long.
+   */
+  LoadThrottle(long maxDebtNanos) {
+    this.maxDebtNanos = maxDebtNanos;
+  }
+
+  /** Returns whether {@code request} is one group's part of a large commit. */
+  public static boolean isLoad(Request.Commit request) {
+    List<Write> writes = request.part().writes();
+    // Only the writes of a large transaction are packed, however many groups share them.
+    int groupCount =
+        writes instanceof PackedWrites ? Math.max(1, request.participants().size()) : 1;
+    return (long) writes.size() * groupCount > MAX_SMALL_WRITE_COUNT;
+  }
 
   /** Returns whether an overdue commit may start although loads are paused. */
   public boolean mayStartInPause(long nowNanos) {
@@ -36,17 +62,20 @@ public final class LoadThrottle {
   }
 
   public boolean mayStart(long nowNanos) {
-    return nowNanos >= nextStartNanos;
+    return nowNanos + maxDebtNanos >= nextStartNanos;
   }
 
   /** Returns the time from {@code nowNanos} until {@link #mayStart} holds. */
   long getDelayNanos(long nowNanos) {
-    return mayStart(nowNanos) ? 0 : nextStartNanos - nowNanos;
+    return mayStart(nowNanos) ? 0 : nextStartNanos - maxDebtNanos - nowNanos;
   }
 
   /** Records that admitting a large commit took from {@code startNanos} to {@code endNanos}. */
   public void recordCommit(long startNanos, long endNanos) {
+    long debtNanos = Math.max(startNanos, nextStartNanos) - startNanos;
     nextStartNanos =
-        endNanos + Math.min(MAX_GAP_NANOS, (long) (GAP_SHARE * (double) (endNanos - startNanos)));
+        endNanos
+            + Math.min(
+                MAX_GAP_NANOS, debtNanos + (long) (GAP_SHARE * (double) (endNanos - startNanos)));
   }
 }

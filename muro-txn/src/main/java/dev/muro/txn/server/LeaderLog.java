@@ -12,8 +12,8 @@ import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.LoadThrottle;
 import dev.muro.txn.server.commit.CommitRows;
 import dev.muro.txn.server.commit.LatestRow;
 import dev.muro.txn.server.commit.OutcomeWrites;
@@ -49,8 +49,6 @@ public final class LeaderLog {
 
   /** A read of a wide span searches the unapplied entries, so their number is bounded too. */
   private static final int MAX_UNAPPLIED_ENTRIES = 4096;
-
-  private static final long CAPACITY_POLL_NANOS = 10 * Timeouts.MILLISECOND;
 
   /**
    * Unapplied writes that a locked read has met.
@@ -391,7 +389,7 @@ public final class LeaderLog {
       group
           .node()
           .schedule(
-              CAPACITY_POLL_NANOS,
+              LoadThrottle.POLL_NANOS,
               () -> {
                 capacityPollScheduled = false;
                 group.waitList().wakeWaiters();

@@ -97,7 +97,7 @@ public final class CommitService {
     if (small != null && tryCommitAtOnce(request, small, call)) {
       return;
     }
-    if (writes.size() <= LoadThrottle.MAX_SMALL_WRITE_COUNT) {
+    if (!LoadThrottle.isLoad(request)) {
       commit(request, List.of(), call);
     } else if (mayStartLoad(request) || prepares.isRefused(request.id())) {
       long startNanos = node.getMonotonicNanos();
@@ -289,7 +289,7 @@ public final class CommitService {
       return group.hasLogSpace();
     }
     boolean isLoad =
-        writes.size() > LoadThrottle.MAX_SMALL_WRITE_COUNT
+        LoadThrottle.isLoad(request)
             || SortedWrites.computeSizeBytes(writes) > MAX_SMALL_COMMIT_BYTES;
     return isLoad ? group.hasLoadSpace() : group.hasDiskSpace();
   }
