@@ -22,6 +22,7 @@ public enum ClusterFeature {
   WARM_UP_STATUS(10, "the warm-up in a node's status"),
   CHECK_ROUTINES(10, "a user-defined function in a check"),
   READ_GUARDS(10, "guards for the reads of transaction blocks"),
+  FIXED_SIZE_GROUP_UPDATES(10, "updates of a column group without a lock on the row"),
   SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders"),
   STAGED_PARTS(
       10, "staged deltas, conditions and reads, and staged writes that lock only their keys");

@@ -190,12 +190,13 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /**
-   * Returns whether {@code plan} still suits the statistics, the layout and {@code evaluation}. A
+   * Returns whether {@code plan} still suits the statistics, the cluster and {@code evaluation}. A
    * plan may run only with parameters for which this is true. The caller checks the catalog
    * version.
    */
   public boolean isCurrent(StatementPlan plan, EvaluationContext evaluation) {
-    if (!plan.getParameterClass().contains(evaluation)) {
+    if (!plan.getParameterClass().contains(evaluation)
+        || plan.getProtocolVersion() != node.topology().getMembership().activeVersion()) {
       return false;
     }
     PhysicalPlan physical = plan.getPhysicalPlan();

@@ -62,6 +62,7 @@ public final class StatementPlan {
   private final boolean locksRows;
   private final boolean isRepeatable;
   private final long layoutVersion;
+  private final int protocolVersion;
   private final CostModel costModel;
   private final Set<NodeId> unreachableNodes;
   private final @Nullable EvaluationContext plannedEvaluation;
@@ -109,6 +110,7 @@ public final class StatementPlan {
     this.costModel = environment.costModel();
     this.unreachableNodes = environment.unreachableNodes();
     this.layoutVersion = environment.layout().getVersion();
+    this.protocolVersion = environment.topology().getMembership().activeVersion();
     Set<Integer> keySpaceIds = new TreeSet<>();
     boolean hasLockingRead = false;
     for (PhysicalPlan.OperatorEstimate operator : physical.operators()) {
@@ -271,6 +273,10 @@ public final class StatementPlan {
 
   @Nullable RowModifier getModifier() {
     return modifier;
+  }
+
+  int getProtocolVersion() {
+    return protocolVersion;
   }
 
   @Nullable DeferredUpdate getDeferredUpdate() {

@@ -108,7 +108,7 @@ record StatementPlanner(
                 && isPlain
                 && !effects.callsRoutines()
             ? UpdateDeferral.compileUpdate(
-                environment.catalog(),
+                environment,
                 update,
                 (update.source().equals(projection.source())
                         ? physical

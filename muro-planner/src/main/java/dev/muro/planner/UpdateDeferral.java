@@ -1,8 +1,9 @@
 package dev.muro.planner;
 
-import dev.muro.catalog.Catalog;
+import dev.muro.common.ClusterFeature;
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
+import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.types.expr.Expression;
@@ -18,7 +19,7 @@ final class UpdateDeferral {
 
   /** Returns the deferred form of {@code update}, whose source is {@code root}, or null. */
   static @Nullable DeferredUpdate compileUpdate(
-      Catalog catalog, BoundStatement.Update update, PlanNode root) {
+      PlanningEnvironment environment, BoundStatement.Update update, PlanNode root) {
     List<Integer> wholeRow =
         IntStream.rangeClosed(0, update.table().columns().size()).boxed().toList();
     if (!update.returning().isEmpty()
@@ -42,6 +43,14 @@ final class UpdateDeferral {
     }
     Map<Integer, Expression> assignments = new LinkedHashMap<>();
     update.assignments().forEach(entry -> assignments.put(entry.columnIndex(), entry.value()));
-    return DeferredUpdate.compile(catalog, update.table(), key, seek.read().filter(), assignments);
+    DeferredUpdate deferred =
+        DeferredUpdate.compile(
+            environment.catalog(), update.table(), key, seek.read().filter(), assignments);
+    // A locking clause at a node of the previous release locks only column group 0.
+    return deferred == null
+            || deferred.updatesFirstGroup()
+            || environment.topology().isActive(ClusterFeature.FIXED_SIZE_GROUP_UPDATES)
+        ? deferred
+        : null;
   }
 }

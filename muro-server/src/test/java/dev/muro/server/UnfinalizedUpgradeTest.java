@@ -85,6 +85,32 @@ class UnfinalizedUpgradeTest {
   }
 
   @Test
+  void updateOfAColumnGroupLocksTheRowUntilTheUpgrade() throws Exception {
+    String increment = "UPDATE cards SET spent = spent + 1 WHERE id = 1";
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 9);
+        Connection connection = cluster.connect(0);
+        Connection other = cluster.connect(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE cards (id int PRIMARY KEY, holder text, spent int)",
+          "ALTER TABLE cards SET (column_groups = 'spent')",
+          "INSERT INTO cards VALUES (1, 'ann', 0)",
+          "SET lock_timeout = '100ms'");
+      // This locks only column group 0, as a locking clause of the previous release does.
+      executeSql(other, "BEGIN", "UPDATE cards SET holder = holder || '!' WHERE id = 1");
+
+      assertThatThrownBy(() -> executeSql(connection, increment))
+          .hasFieldOrPropertyWithValue("SQLState", "55P03");
+
+      var _ = MembershipProtocol.finalizeUpgrade(cluster.openSession());
+      executeSql(connection, "SET lock_timeout = '5s'", increment);
+      executeSql(other, "COMMIT");
+      assertThat(executeSql(connection, "SELECT holder || spent FROM cards"))
+          .containsExactly("ann!1");
+    }
+  }
+
+  @Test
   void upgradeOfMemberRecordsDoesNotPassForARollingOne() throws Exception {
     try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 9)) {
       assertThatIOException()

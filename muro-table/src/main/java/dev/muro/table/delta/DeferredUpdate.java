@@ -206,6 +206,11 @@ public final class DeferredUpdate {
     return !increments.isEmpty();
   }
 
+  /** Returns whether it writes column group 0, and not one of the {@link FixedSizeGroups}. */
+  public boolean updatesFirstGroup() {
+    return keySpaceId == table.id();
+  }
+
   /** Returns the primary key of the row that the update selects. */
   public @Nullable Object[] evaluatePrimaryKey(EvaluationContext evaluation) {
     @Nullable Object[] key = new Object[keyValues.length];
@@ -389,7 +394,7 @@ public final class DeferredUpdate {
     if (key == null || operation.length() > MAX_OPERATION_BYTES) {
       return null;
     }
-    if (keySpaceId != table.id()) {
+    if (!updatesFirstGroup()) {
       key = StorageKeys.createKey(keySpaceId, StorageKeys.getSuffix(key));
     }
     Bytes shadowKey =
