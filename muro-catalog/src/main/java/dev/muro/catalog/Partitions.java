@@ -227,4 +227,11 @@ public final class Partitions {
   static MuroException createUnsupportedError(String feature) {
     return new MuroException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
   }
+
+  /** Returns the table or partition {@code name} as a table, or fails with 42P01. */
+  public static TableDescriptor describeRelation(Catalog catalog, String name) {
+    return TablePartition.find(catalog, name)
+        .map(partition -> partition.describeAsTable(catalog))
+        .orElseGet(() -> catalog.getTable(name));
+  }
 }

@@ -22,7 +22,11 @@ public sealed interface SchemaObject
         DomainDescriptor,
         DataRemoval,
         KeySpacePlacement,
-        SchemaObject.ClearedVersion {
+        SchemaObject.ClearedVersion,
+        SchemaObject.Replication {
+  /** An object of logical replication. */
+  sealed interface Replication extends SchemaObject permits Publication, ReplicaIdentity {}
+
   /** A user's schema other than {@code public}. A temporary one needs no such object. */
   record Schema(String name) implements SchemaObject {}
 

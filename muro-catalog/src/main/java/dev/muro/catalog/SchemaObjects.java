@@ -111,7 +111,7 @@ public final class SchemaObjects {
     }
     Catalog targets = result;
     return replaceObjects(
-        Ownership.removeOrphans(result),
+        Ownership.removeOrphans(PublishedTables.removeOrphans(result)),
         object ->
             object instanceof RelationOid
                 || (object instanceof TriggerDescriptor trigger
@@ -155,8 +155,8 @@ public final class SchemaObjects {
   }
 
   /**
-   * Returns the tables of {@code before} whose sequences, enums or triggers differ in {@code
-   * after}.
+   * Returns the tables of {@code before} whose sequences, enums, triggers or publications differ in
+   * {@code after}.
    */
   public static Set<TableDescriptor> listTablesOfChangedObjects(Catalog before, Catalog after) {
     if (after.objects().equals(before.objects())) {
@@ -177,6 +177,7 @@ public final class SchemaObjects {
                   SchemaObject.Schema _,
                   SchemaObject.DroppedAtCommit _,
                   SchemaObject.ClearedVersion _,
+                  SchemaObject.Replication _,
                   ObjectComment _,
                   RelationOid _,
                   RowRewrite _,
@@ -194,6 +195,12 @@ public final class SchemaObjects {
     Stream.concat(oldTriggers.stream(), after.listObjects(TriggerDescriptor.class).stream())
         .filter(trigger -> !retained.contains(trigger) || !oldTriggers.contains(trigger))
         .forEach(trigger -> before.findTable(trigger.tableName()).ifPresent(tables::add));
+    before.tables().values().stream()
+        .filter(
+            table ->
+                !PublishedTables.describeTable(before, table)
+                    .equals(PublishedTables.describeTable(after, table)))
+        .forEach(tables::add);
     return tables;
   }
 
@@ -214,7 +221,10 @@ public final class SchemaObjects {
     return mapObjects(
         replaceObjects(
             TablePlacement.renameTable(
-                Ownership.renameTable(catalog, oldName, newName), oldName, newName),
+                Ownership.renameTable(
+                    PublishedTables.renameTable(catalog, oldName, newName), oldName, newName),
+                oldName,
+                newName),
             object -> object instanceof RelationOid stored && stored.relationName().equals(oldName),
             List.of(
                 new RelationOid(newName, new ObjectIdentifiers(catalog).getRelationOid(oldName)))),

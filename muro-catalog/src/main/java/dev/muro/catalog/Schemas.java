@@ -198,7 +198,8 @@ public final class Schemas {
         .filter(
             object ->
                 object.kind() != SecuredObject.Kind.SCHEMA
-                    && object.kind() != SecuredObject.Kind.DATABASE);
+                    && object.kind() != SecuredObject.Kind.DATABASE
+                    && object.kind() != SecuredObject.Kind.PUBLICATION);
   }
 
   private static MuroException createAmbiguityError(String name) {

@@ -8,6 +8,7 @@ package dev.muro.common;
 public enum ClusterFeature {
   WHOLE_SLICES(10, "a table with whole slices"),
   PARTITIONS(10, "a partitioned table"),
+  LOGICAL_REPLICATION(10, "logical replication"),
   ALLOCATOR_MEASUREMENTS(10, "the nodes' measurements for the allocator"),
   LOAD_DETAILS(10, "errors, admission waits and lags in a node's load report"),
   COMMIT_LIMITS(10, "a limit on commits"),

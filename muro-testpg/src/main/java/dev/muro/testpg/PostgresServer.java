@@ -65,7 +65,8 @@ public final class PostgresServer implements AutoCloseable {
         "--encoding=UTF8",
         "--no-sync");
     String options =
-        "-p %d -h %s -k '' -c fsync=off -c timezone=UTC -c jit=off".formatted(server.port, HOST);
+        "-p %d -h %s -k '' -c wal_level=logical -c fsync=off -c timezone=UTC -c jit=off"
+            .formatted(server.port, HOST);
     server.runProgram("pg_ctl", "start", "--wait", "--log=server.log", "--options=" + options);
     server.runProgram(
         "createdb", "--host=" + HOST, "--port=" + server.port, "--username=muro", "muro");

@@ -132,7 +132,7 @@ public final class ObjectHistory {
           Optional.of(object)
               .filter(
                   _ -> bound.findRoutine(object.name()).equals(newest.findRoutine(object.name())));
-      case SEQUENCE, TYPE, SCHEMA, DATABASE, SYSTEM -> Optional.of(object);
+      case SEQUENCE, TYPE, SCHEMA, DATABASE, SYSTEM, PUBLICATION -> Optional.of(object);
     };
   }
 

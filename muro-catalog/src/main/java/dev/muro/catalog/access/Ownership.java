@@ -26,11 +26,12 @@ public final class Ownership {
     Set<SecuredObject> created = SecuredObject.collectObjects(after);
     created.removeAll(SecuredObject.collectObjects(before));
     AccessControl access = AccessControl.of(after);
-    // A moved type has brought its owner.
+    // A moved type or a renamed publication has brought its owner.
     Set<SecuredObject> earlierObjects = AccessControl.of(before).acls().keySet();
     created.removeIf(
         object ->
-            object.kind() == SecuredObject.Kind.TYPE
+            (object.kind() == SecuredObject.Kind.TYPE
+                    || object.kind() == SecuredObject.Kind.PUBLICATION)
                 && AccessControl.of(after).acls().containsKey(object)
                 && !earlierObjects.contains(object));
     for (SecuredObject object : created) {

@@ -25,7 +25,7 @@ public record Role(
     @Nullable Long validUntilMicros,
     Map<Integer, Boolean> memberships,
     @AddedField @Nullable SessionPriority priority) {
-  /** The last three permit nothing that Muro has. */
+  /** {@code CREATEDB} and {@code BYPASSRLS} permit nothing that Muro has. */
   public enum Attribute {
     SUPERUSER,
     CREATEROLE,

@@ -1,6 +1,7 @@
 package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Publication;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
@@ -33,7 +34,8 @@ public record SecuredObject(Kind kind, String name) {
     TYPE,
     SCHEMA,
     DATABASE,
-    SYSTEM;
+    SYSTEM,
+    PUBLICATION;
 
     public List<Privilege> listPrivileges() {
       return switch (this) {
@@ -42,7 +44,7 @@ public record SecuredObject(Kind kind, String name) {
         case FUNCTION -> List.of(Privilege.EXECUTE);
         case SCHEMA -> List.of(Privilege.USAGE, Privilege.CREATE);
         case DATABASE -> List.of(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
-        case TYPE, SYSTEM -> List.of();
+        case TYPE, SYSTEM, PUBLICATION -> List.of();
       };
     }
 
@@ -52,13 +54,17 @@ public record SecuredObject(Kind kind, String name) {
         case FUNCTION -> List.of(Privilege.EXECUTE);
         case SCHEMA -> List.of(Privilege.USAGE);
         case DATABASE -> List.of(Privilege.TEMPORARY, Privilege.CONNECT);
-        case TABLE, SEQUENCE, TYPE, SYSTEM -> List.of();
+        case TABLE, SEQUENCE, TYPE, SYSTEM, PUBLICATION -> List.of();
       };
     }
   }
 
   public static SecuredObject ofSchema(String name) {
     return new SecuredObject(Kind.SCHEMA, name);
+  }
+
+  public static SecuredObject ofPublication(String name) {
+    return new SecuredObject(Kind.PUBLICATION, name);
   }
 
   public static SecuredObject ofTable(String name) {
@@ -96,6 +102,9 @@ public record SecuredObject(Kind kind, String name) {
     UserType.listTypes(catalog)
         .forEach(type -> objects.add(new SecuredObject(Kind.TYPE, type.name())));
     Schemas.listCreatedNames(catalog).forEach(name -> objects.add(ofSchema(name)));
+    catalog
+        .listObjects(Publication.class)
+        .forEach(publication -> objects.add(ofPublication(publication.name())));
     return objects;
   }
 

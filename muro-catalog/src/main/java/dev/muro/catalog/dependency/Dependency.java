@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.InstalledExtension;
+import dev.muro.catalog.PublishedTables;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Triggers;
@@ -87,6 +88,7 @@ public record Dependency(Kind kind, String name) {
         catalog.findTable(name).map(Dependency::describeTable),
         Optional.ofNullable(catalog.views().get(name)),
         Triggers.listTriggers(catalog, name),
+        catalog.findTable(name).map(table -> PublishedTables.describeTable(catalog, table)),
         catalog.findSequence(name));
   }
 

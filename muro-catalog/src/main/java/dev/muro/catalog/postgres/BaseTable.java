@@ -44,7 +44,13 @@ public enum BaseTable {
   SETTINGS("name text, setting text"),
   KEYWORDS("word text"),
   AGGREGATES("oid oid, aggkind char, aggnumdirectargs int2"),
-  PARTITIONS("inhrelid oid, inhparent oid");
+  PARTITIONS("inhrelid oid, inhparent oid"),
+  PUBLICATIONS(
+      "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool"),
+  PUBLICATION_RELATIONS("oid oid, prpubid oid, prrelid oid"),
+  PUBLICATION_SCHEMAS("oid oid, pnpubid oid, pnnspid oid"),
+  PUBLISHED_TABLES("pubname name, relid oid"),
+  REPLICA_IDENTITIES("relid oid, code char, index_oid oid");
 
   private final String columns;
 

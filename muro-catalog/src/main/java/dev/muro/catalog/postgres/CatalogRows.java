@@ -67,7 +67,11 @@ final class CatalogRows {
           Map.entry("pg_rewrite", 2618L),
           Map.entry("pg_trigger", 2620L),
           Map.entry("pg_opfamily", 2753L),
-          Map.entry("pg_extension", 3079L));
+          Map.entry("pg_extension", 3079L),
+          Map.entry("pg_subscription", 6100L),
+          Map.entry("pg_publication", 6104L),
+          Map.entry("pg_publication_rel", 6106L),
+          Map.entry("pg_publication_namespace", 6237L));
   static final long PUBLIC_SCHEMA_OID = 2200;
   static final long HEAP_METHOD_OID = 2;
   private static final long CHECK_INTERVAL_BYTES = 128 * 1024;
@@ -129,6 +133,7 @@ final class CatalogRows {
 
     catalog.listObjects(TriggerDescriptor.class).forEach(this::addTrigger);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
+    new PublicationRows(catalog, this, access, oids).addRows();
     new DumpRows(catalog, this, access, oids, viewFormatter).addRows();
 
     Identifiers.listKeywords().forEach(word -> addRow(BaseTable.KEYWORDS, word));

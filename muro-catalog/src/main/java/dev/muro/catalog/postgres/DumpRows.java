@@ -115,7 +115,7 @@ record DumpRows(
           case SEQUENCE -> "S";
           case FUNCTION -> "f";
           case TYPE -> "T";
-          case SCHEMA, DATABASE, SYSTEM -> "n";
+          case SCHEMA, DATABASE, SYSTEM, PUBLICATION -> "n";
         };
     String schema = key.getSchema();
     rows.addRow(

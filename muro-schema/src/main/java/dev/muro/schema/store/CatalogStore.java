@@ -5,6 +5,7 @@ import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.access.AccessControl;
@@ -320,6 +321,9 @@ public final class CatalogStore {
     if (!topology.isActive(ClusterFeature.CHECK_ROUTINES)
         && changed.catalog().tables().values().stream().anyMatch(CheckConstraint::callsRoutine)) {
       topology.requireActive(ClusterFeature.CHECK_ROUTINES);
+    }
+    if (!changed.catalog().listObjects(SchemaObject.Replication.class).isEmpty()) {
+      topology.requireActive(ClusterFeature.LOGICAL_REPLICATION);
     }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);

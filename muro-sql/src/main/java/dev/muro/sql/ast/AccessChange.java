@@ -99,6 +99,9 @@ public sealed interface AccessChange {
   record CreateSchema(@Nullable String name, RoleName owner, boolean ifNotExists)
       implements AccessChange {}
 
+  /** The subtype that is declared in a file of its own. */
+  sealed interface Replication extends AccessChange permits PublicationChange {}
+
   /** ALTER SCHEMA ... RENAME TO. */
   record RenameSchema(String name, String newName) implements AccessChange {}
 }

@@ -1,5 +1,6 @@
 package dev.muro.sql.ast;
 
+import dev.muro.catalog.ReplicaIdentity;
 import dev.muro.catalog.TriggerDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ public sealed interface TableAction {
 
   /** ALTER COLUMN ... TYPE. {@code value} is that of USING, or else the column. */
   record SetType(String column, TypeName type, Expr value) implements TableAction {}
+
+  /** REPLICA IDENTITY. Only USING INDEX has an {@code indexName}. */
+  record SetReplicaIdentity(ReplicaIdentity.Kind kind, @Nullable String indexName)
+      implements TableAction {}
 
   /** VALIDATE CONSTRAINT. */
   record ValidateConstraint(String name) implements TableAction {}

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 record AccessParser(TokenStream tokens, ObjectParser objects) {
   /** Returns null, and consumes nothing, if the next statement is of another kind. */
   @Nullable Statement parseIfPresent() {
+    if (tokens.peek(1).is("publication")
+        && Stream.of("create", "alter", "drop").anyMatch(tokens::isAt)) {
+      return new PublicationParser(tokens, this).parseStatement();
+    }
     for (String noun : List.of("role", "user", "group")) {
       if (tokens.accept("create", noun)) {
         return new Statement.ChangeAccess("CREATE ROLE", parseCreateRole(noun.equals("user")));

@@ -1,5 +1,6 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.ReplicaIdentity;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
@@ -60,6 +61,9 @@ record AlterTableParser(
     if (triggerChange != null) {
       return triggerChange;
     }
+    if (tokens.accept("replica", "identity")) {
+      return parseReplicaIdentity();
+    }
     if (tokens.accept("validate", "constraint")) {
       return new TableAction.ValidateConstraint(tokens.parseIdentifier());
     }
@@ -111,6 +115,19 @@ record AlterTableParser(
       throw createUnsupportedClauseError("ALTER COLUMN");
     }
     return new TableAction.SetNotNull(column, notNull);
+  }
+
+  private TableAction parseReplicaIdentity() {
+    if (tokens.accept("using", "index")) {
+      return new TableAction.SetReplicaIdentity(
+          ReplicaIdentity.Kind.INDEX, tokens.parseIdentifier());
+    }
+    ReplicaIdentity.Kind kind =
+        tokens.isAt("index") ? null : tokens.acceptConstant(ReplicaIdentity.Kind.values());
+    if (kind == null) {
+      throw tokens.createSyntaxError();
+    }
+    return new TableAction.SetReplicaIdentity(kind, null);
   }
 
   private TableAction parseAddition() {

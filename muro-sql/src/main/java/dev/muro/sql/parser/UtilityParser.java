@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** Parses COPY and EXPLAIN, which share the syntax of their option lists. */
-final class UtilityParser {
+public final class UtilityParser {
   private final TokenStream tokens;
 
   UtilityParser(TokenStream tokens) {
@@ -118,7 +118,7 @@ final class UtilityParser {
     }
   }
 
-  static boolean parseBoolean(String name, String value) {
+  public static boolean parseBoolean(String name, String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "true", "on", "1" -> true;
       case "false", "off", "0" -> false;

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.AccessChange;
 import dev.muro.sql.ast.AccessChange.RoleName;
+import dev.muro.sql.ast.PublicationChange;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.plan.BoundStatement;
@@ -41,6 +42,7 @@ public record AccessContext(
     return switch (accessChange) {
       case AccessChange.RoleChange change ->
           new RoleEditor(this).applyChange(change).storeIn(getCatalog());
+      case PublicationChange change -> new PublicationEditor(this).applyChange(change);
       case AccessChange.CreateSchema change -> new SchemaEditor(this).createSchema(change);
       case AccessChange.RenameSchema change -> new SchemaEditor(this).renameSchema(change);
       case AccessChange.ObjectChange change -> new PrivilegeEditor(this).applyChange(change);

@@ -182,7 +182,7 @@ record PrivilegeEditor(AccessContext context) {
     return access;
   }
 
-  private int requireMembership(RoleName role) {
+  int requireMembership(RoleName role) {
     int groupId = resolveRoleId(role);
     AccessContext.checkPermitted(
         context.getAccess().isMemberOf(context.getRoleId(), groupId),

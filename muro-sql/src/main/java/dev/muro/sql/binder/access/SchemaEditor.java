@@ -2,6 +2,7 @@ package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectComment;
+import dev.muro.catalog.PublishedTables;
 import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
@@ -56,7 +57,9 @@ record SchemaEditor(AccessContext context) {
     ObjectComment target = new ObjectComment(ObjectComment.Kind.SCHEMA, rename.name(), "", "");
     return SchemaObjects.mapObjects(
         SchemaObjects.replaceObjects(
-            result, new SchemaObject.Schema(rename.name())::equals, List.of()),
+            PublishedTables.renameSchema(result, rename.name(), rename.newName()),
+            new SchemaObject.Schema(rename.name())::equals,
+            List.of()),
         object ->
             object instanceof ObjectComment comment && comment.hasSameTarget(target)
                 ? new ObjectComment(comment.kind(), rename.newName(), "", comment.text())

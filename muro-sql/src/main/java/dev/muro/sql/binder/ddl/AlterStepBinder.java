@@ -22,6 +22,10 @@ import java.util.function.Function;
 /** Divides the clauses of ALTER TABLE into those that one schema change can apply together. */
 record AlterStepBinder(BindContext context, SchemaBinder definitions) {
   BoundStatement.SchemaChange bindStatement(Statement.AlterTable alter) {
+    if (alter.actions().size() == 1
+        && alter.actions().getFirst() instanceof TableAction.SetReplicaIdentity set) {
+      return new ReplicaIdentityBinder(context).bindChange(alter.table(), set);
+    }
     var inherited = new PartitionBinder(context, definitions).bindAlteration(alter);
     if (inherited != null) {
       return inherited;
@@ -75,7 +79,7 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
 
   /**
    * Drops precede a new primary key and type changes, except those of columns, which USING may
-   * read. Validations and trigger modes come last.
+   * read. Validations, trigger modes and replica identities come last.
    */
   private static List<List<TableAction>> groupActions(List<TableAction> actions) {
     boolean changesTypes = actions.stream().anyMatch(TableAction.SetType.class::isInstance);
@@ -87,7 +91,10 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
           switch (action) {
             case TableAction.SetType _ -> 1;
             case TableAction.DropColumn _ -> addsPrimaryKey && !changesTypes ? 0 : 2;
-            case TableAction.ValidateConstraint _, TableAction.SetTriggerMode _ -> 3 + index;
+            case TableAction.ValidateConstraint _,
+                TableAction.SetTriggerMode _,
+                TableAction.SetReplicaIdentity _ ->
+                3 + index;
             default ->
                 (changesTypes || addsPrimaryKey) && AlterTableBinder.getPassIndex(action) == 0
                     ? 0

@@ -115,6 +115,7 @@ final class AlterTableBinder {
     switch (action) {
       case TableAction.SetType _,
           TableAction.SetTriggerMode _,
+          TableAction.SetReplicaIdentity _,
           TableAction.ValidateConstraint _,
           TableAction.RenameConstraint _ ->
           throw new IllegalArgumentException("action needs a step of its own: " + action);

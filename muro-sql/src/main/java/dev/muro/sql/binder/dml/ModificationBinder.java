@@ -1,7 +1,9 @@
 package dev.muro.sql.binder.dml;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.PublishedTables;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
@@ -360,12 +362,17 @@ public final class ModificationBinder {
 
   /**
    * Adds the effects of what {@code action} sets off, if it is a modification, to the statement's.
+   * Fails with 55000 if a consumer could not identify the rows that it changes.
    */
   void recordTriggeredActions(BoundStatement.Action action) {
     if (action instanceof BoundStatement.Modification modification) {
       modification
           .listTriggeredActions(context.getNames().getCatalog())
           .forEach(context.getRoutineUsage()::recordTriggeredActions);
+      Catalog catalog = context.getNames().getCatalog();
+      for (TriggeredActions actions : modification.listActionsOfEvents(catalog)) {
+        PublishedTables.checkIdentity(catalog, actions.table(), actions.event());
+      }
     }
   }
 

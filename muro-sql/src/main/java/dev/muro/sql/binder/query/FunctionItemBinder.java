@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Binds the function calls among the items of {@code from}. */
 record FunctionItemBinder(BindContext context, FromBinder from) {
   Source bindFunction(FromItem.Function item, Scope scope) {
-    if (item.call().name().equals("pg_options_to_table")) {
-      QueryBlock block =
-          new QueryBinder(context).bindQuery(SystemCatalogBinder.createOptionsQuery(item), scope);
+    Query definition = SystemCatalogBinder.findFunctionQuery(item);
+    if (definition != null) {
+      QueryBlock block = new QueryBinder(context).bindQuery(definition, scope);
       return from.createSource(
           new BlockPlanner(context).planBlock(block),
           FromBinder.getAlias(item.alias(), item.call().getQualifiedName().name()),

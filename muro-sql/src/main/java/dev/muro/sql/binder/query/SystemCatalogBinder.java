@@ -70,6 +70,21 @@ public record SystemCatalogBinder(BindContext context) {
           EnumSet.complementOf(
               EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS, BaseTable.AGGREGATES)));
 
+  /** The functions with several result columns. The first item of FROM gets their arguments. */
+  private static final Map<String, String> TABLE_FUNCTIONS =
+      Map.of(
+          "pg_options_to_table",
+          """
+          SELECT split_part(option, '=', 1) option_name, substring(option FROM '=(.*)') option_value
+          FROM unnest() option
+          """,
+          "pg_get_publication_tables",
+          """
+          SELECT relid, NULL::int2vector attrs, NULL::text qual
+          FROM concat() requested_name, muro_catalog.published_tables t
+          WHERE t.pubname = requested_name
+          """);
+
   /** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
 
@@ -170,26 +185,29 @@ public record SystemCatalogBinder(BindContext context) {
             Relation.concatenate(names, List.of("tableoid")));
   }
 
-  /** Returns the query for {@code item}, a call of {@code pg_options_to_table}. */
-  static Query createOptionsQuery(FromItem.Function item) {
-    Query.SelectBlock template =
-        (Query.SelectBlock)
-            ViewBinder.parseQuery(
-                    "SELECT split_part(unnest, '=', 1) option_name, substring(unnest FROM '=(.*)') option_value")
-                .body();
-    FromItem options =
+  /** Returns the query for {@code item} if it calls one of {@link #TABLE_FUNCTIONS}, or null. */
+  static @Nullable Query findFunctionQuery(FromItem.Function item) {
+    String sql = TABLE_FUNCTIONS.get(item.call().name());
+    if (sql == null) {
+      return null;
+    }
+    Query.SelectBlock template = (Query.SelectBlock) ViewBinder.parseQuery(sql).body();
+    FromItem.Function input = (FromItem.Function) template.from().getFirst();
+    List<FromItem> from = new ArrayList<>(template.from());
+    from.set(
+        0,
         new FromItem.Function(
-            Expr.Call.of("unnest", item.call().arguments().toArray(Expr[]::new)),
+            Expr.Call.of(input.call().name(), item.call().arguments().toArray(Expr[]::new)),
             false,
-            null,
-            item.position());
+            input.alias(),
+            item.position()));
     return Query.of(
         new Query.SelectBlock(
             false,
             List.of(),
             template.items(),
-            List.of(options),
-            null,
+            from,
+            template.where(),
             List.of(),
             false,
             null,

@@ -17,10 +17,6 @@ CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid
 CREATE TABLE pg_policies (schemaname name, tablename name, policyname name, permissive text, roles name[], cmd text, qual text, with_check text);
 CREATE TABLE pg_policy (oid oid, polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text, polwithcheck text);
 CREATE TABLE pg_parameter_acl (oid oid, parname text, paracl text[]);
-CREATE TABLE pg_publication (oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
-  pubtruncate bool, pubviaroot bool);
-CREATE TABLE pg_publication_namespace (oid oid, pnpubid oid, pnnspid oid);
-CREATE TABLE pg_publication_rel (oid oid, prpubid oid, prrelid oid, prqual text, prattrs int2[]);
 CREATE TABLE pg_rewrite (oid oid, rulename name, ev_class oid, ev_type text, ev_enabled text, is_instead bool);
 CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int4, provider text, label text);
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);

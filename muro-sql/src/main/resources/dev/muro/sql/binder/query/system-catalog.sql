@@ -10,7 +10,8 @@ CREATE VIEW pg_catalog.pg_class AS
     relam, 0::oid reltablespace, 0 relpages,
     '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, CASE WHEN schema_name LIKE 'pg\_temp%' THEN 't' ELSE 'p' END::"char" relpersistence, relkind, relnatts,
     relchecks, false relhasrules, relhastriggers, relkind = 'p' relhassubclass, false relrowsecurity, false relforcerowsecurity,
-    'd'::"char" relreplident, relkind = 'r' AND definition IS NOT NULL relispartition, relacl, NULL::text[] reloptions,
+    coalesce((SELECT code FROM muro_catalog.replica_identities WHERE relid = oid), CASE WHEN relkind IN ('r', 'p') THEN 'd' ELSE 'n' END::"char") relreplident,
+    relkind = 'r' AND definition IS NOT NULL relispartition, relacl, NULL::text[] reloptions,
     CASE relkind WHEN 'r' THEN definition END relpartbound,
     true relispopulated, 0 relfrozenxid, 0 relminmxid
   FROM muro_catalog.relations;
@@ -31,7 +32,8 @@ CREATE VIEW pg_catalog.pg_attrdef AS
 CREATE VIEW pg_catalog.pg_index AS
   SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(options)::int2 indnkeyatts, indisunique,
     false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, indisvalid,
-    true indisready, true indislive, false indisreplident, array_to_string(keys, ' ')::int2vector indkey,
+    true indisready, true indislive, indexrelid IN (SELECT index_oid FROM muro_catalog.replica_identities) indisreplident,
+    array_to_string(keys, ' ')::int2vector indkey,
     array_to_string(options, ' ')::int2vector indoption,
     array_to_string(classes, ' ')::oidvector indclass, indexprs, indpred
   FROM muro_catalog.indexes;
@@ -127,6 +129,17 @@ CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, 0::oid grantor,
 
 CREATE VIEW pg_catalog.pg_db_role_setting AS
   SELECT 0::oid setdatabase, oid setrole, ARRAY[role_setting] setconfig FROM muro_catalog.roles WHERE role_setting IS NOT NULL;
+
+CREATE VIEW pg_catalog.pg_publication AS TABLE muro_catalog.publications;
+
+CREATE VIEW pg_catalog.pg_publication_namespace AS TABLE muro_catalog.publication_schemas;
+
+CREATE VIEW pg_catalog.pg_publication_rel AS SELECT *, NULL::text prqual, NULL::int2vector prattrs FROM muro_catalog.publication_relations;
+
+CREATE VIEW pg_catalog.pg_publication_tables AS
+  SELECT pubname, schema_name schemaname, relname tablename,
+    (SELECT array_agg(attname ORDER BY attnum) FROM muro_catalog.columns WHERE attrelid = relid AND atttypid <> 0) attnames, NULL::text rowfilter
+  FROM muro_catalog.published_tables JOIN muro_catalog.relations ON oid = relid;
 
 CREATE VIEW pg_catalog.pg_tables AS
   SELECT schema_name schemaname, relname tablename, pg_get_userbyid(relowner) tableowner, NULL::name tablespace, relhasindex hasindexes
@@ -328,7 +341,7 @@ CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _enc
 CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
 
 -- The text of an OID is qualified unless the search path finds its object.
--- There are no statistics objects or publications.
+-- There are no statistics objects.
 
 CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text ~ '^("[^"]*"|[^."])*$';
 CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text ~ '^("[^"]*"|[^."])*$';
@@ -345,7 +358,11 @@ CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
     FROM muro_catalog.trigger_calls t JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
     WHERE t.oid = _oid);
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
-CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;
+CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool
+  RETURN (SELECT relkind IN ('r', 'p') AND schema_name NOT LIKE 'pg\_%' FROM muro_catalog.relations WHERE oid = _oid);
+CREATE FUNCTION pg_get_replica_identity_index(_oid regclass) RETURNS regclass
+  RETURN (SELECT indexrelid::regclass FROM muro_catalog.indexes LEFT JOIN muro_catalog.replica_identities ON relid = indrelid
+    WHERE indrelid = _oid AND coalesce(index_oid = indexrelid, indisprimary));
 CREATE FUNCTION pg_partition_ancestors(_oid regclass, OUT relid regclass) RETURN unnest(
   CASE WHEN EXISTS (SELECT FROM muro_catalog.partitions WHERE inhrelid = _oid)
     THEN ARRAY[_oid, (SELECT inhparent::regclass FROM muro_catalog.partitions WHERE inhrelid = _oid)]

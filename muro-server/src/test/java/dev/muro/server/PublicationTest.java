@@ -1,0 +1,30 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares publications and replica identities with PostgreSQL's. */
+class PublicationTest extends RoundTripTestBase {
+  @Test
+  void publicationsAgreeWithPostgresAndSurviveADump(@TempDir Path directory) throws Exception {
+    PostgresPrograms programs = new PostgresPrograms(directory);
+    assertProbesSurviveDumps(
+        programs,
+        "publications.sql",
+        "DROP SCHEMA north CASCADE; DROP PUBLICATION listed, rooted, idle",
+        "--no-owner");
+    assertThat(
+            programs.runProgram("psql", cluster.getSqlPort(0), "\\dRp+\n\\d north.accounts", "-X"))
+        .contains("\"north.postings\"", "Tables from schemas:", "REPLICA IDENTITY", "\"listed\"");
+  }
+
+  @Test
+  void columnListsAndRowFiltersAreRefused() {
+    assertThat(muro.runRequest("CREATE PUBLICATION partial FOR TABLE t (a)")).contains("0A000");
+    assertThat(muro.runRequest("CREATE PUBLICATION partial FOR TABLE t WHERE (a > 1)"))
+        .contains("0A000");
+  }
+}
