@@ -230,12 +230,13 @@ public final class BankLoader {
         Math.clamp(
             rowsPerTransaction * table.indexCount() / table.rowCount(), 1, table.indexCount());
     int batchCount = Math.ceilDiv(table.indexCount(), batchSize);
-    AtomicInteger nextBatch = new AtomicInteger();
+    int workerCount = Math.min(connectionCount, batchCount);
+    BatchQueue batches = new BatchQueue(batchCount, order == LoadOrder.RANGE ? workerCount : 1);
     AtomicLong loadedRowCount = new AtomicLong();
     long startNanos = System.nanoTime();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       List<Future<?>> workers = new ArrayList<>();
-      for (int index = 0; index < Math.min(connectionCount, batchCount); index++) {
+      for (int index = 0; index < workerCount; index++) {
         int connectionIndex = index;
         workers.add(
             executor.submit(
@@ -243,13 +244,14 @@ public final class BankLoader {
                   try (FailoverConnection connection =
                       new FailoverConnection(
                           cluster, share.siteIndex(), connectionIndex, TRANSACTION_TIMEOUT)) {
-                    for (int batch; (batch = nextBatch.getAndIncrement()) < batchCount; ) {
+                    for (int batch; (batch = batches.takeBatch(connectionIndex)) >= 0; ) {
                       int endIndex = (int) Math.min((batch + 1L) * batchSize, table.indexCount());
                       loadedRowCount.addAndGet(
                           loadBatch(connection, table, batch * batchSize, endIndex));
                     }
-                  } finally {
-                    nextBatch.set(batchCount); // After a failure, the other workers stop too.
+                  } catch (SQLException | InterruptedException | RuntimeException e) {
+                    batches.cancel();
+                    throw e;
                   }
                   return null;
                 }));
