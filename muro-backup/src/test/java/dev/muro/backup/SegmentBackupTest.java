@@ -72,6 +72,31 @@ class SegmentBackupTest {
   }
 
   @Test
+  void unsealedRowsLieOutsideTheCopiedRange() {
+    Span laterRows = createSpan(ROW_COUNT, 2 * ROW_COUNT);
+    writeRows(ROW_COUNT, 2 * ROW_COUNT, 5);
+    store.flush();
+    try (StoreView view = store.openView()) {
+      assertThat(view.findSealedRange(VersionCodec.getNewestRange(laterRows)))
+          .as("unsealed rows")
+          .isNull();
+    }
+
+    Span sealedRows = createSpan(ROW_COUNT + 500, ROW_COUNT + 700);
+    sealRows(sealedRows);
+
+    SealedRange sealed = findSealedRange(laterRows);
+    assertThat(sealed.range())
+        .as("partly sealed rows")
+        .isEqualTo(VersionCodec.getNewestRange(sealedRows));
+    assertThat(sealed.file().getRowCount()).isEqualTo(200);
+    assertThat(canCopy(laterRows, 5)).isTrue();
+    assertThat(findSealedRange(createSpan(0, 2 * ROW_COUNT)).range())
+        .as("sealed rows before unsealed ones")
+        .isEqualTo(VersionCodec.getNewestRange(ROWS));
+  }
+
+  @Test
   void sealedTombstoneIsNotCopied() {
     WriteBatch batch = store.createBatch();
     Mvcc.delete(batch, createSpan(7, 8).start(), 6);
@@ -153,12 +178,16 @@ class SegmentBackupTest {
   }
 
   private void sealAll() {
+    sealRows(ROWS);
+  }
+
+  private void sealRows(Span rows) {
     store.flush();
     assertThat(
             store
                 .createSealer()
                 .trySealPrefix(
-                    VersionCodec.getNewestRange(ROWS),
+                    VersionCodec.getNewestRange(rows),
                     SegmentLimits.DEFAULT,
                     SegmentSealer.Worker.DIRECT))
         .isNotNull();

@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import java.time.Instant;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,6 +142,39 @@ class WholeSliceTest extends ClusterTestBase {
       TestCluster.executeSql(archiver, "COMMIT");
     }
     assertThat(executeSql("SELECT count(*) FROM entries")).containsExactly("691");
+  }
+
+  @Test
+  void infiniteTimesLieInTheFirstAndTheLastSlice() throws Exception {
+    executeSql(
+        "CREATE TABLE visits (id int PRIMARY KEY, seen_at timestamptz NOT NULL)",
+        "CREATE INDEX ON visits (seen_at)");
+    copyRows(
+        "visits",
+        Stream.concat(
+            Stream.of("5000\t-infinity", "-1\tinfinity"),
+            IntStream.range(0, 1000)
+                .mapToObj(id -> id + "\t" + LocalDate.of(2024, 1, 1).plusDays(id / 10))));
+    List<TableLayout.Slice> slices =
+        cluster.getNode(3).getCatalog().getTable("visits").layout().slices();
+    assertThat(slices.get(1).lowerBound())
+        .isEqualTo(KeyCodec.encode(Instant.parse("2024-02-01T00:00:00Z")));
+
+    for (int round = 0; round < 2; round++) {
+      assertSqlState("23505", "INSERT INTO visits VALUES (5000, 'infinity')");
+      assertSqlState("23505", "INSERT INTO visits VALUES (-1, '2024-02-02')");
+      assertSqlState("23505", "INSERT INTO visits VALUES (500, '-infinity')");
+      assertThat(executeSql("SELECT id FROM visits ORDER BY seen_at"))
+          .hasSize(1002)
+          .startsWith("5000")
+          .endsWith("-1");
+      assertThat(executeSql("SELECT id FROM visits WHERE seen_at = 'infinity'"))
+          .containsExactly("-1");
+      executeSql("CALL muro.close_slices('visits')");
+    }
+    executeSql("CALL muro.drop_slices('visits', '2024-02-01')");
+    assertThat(executeSql("SELECT id FROM visits WHERE NOT isfinite(seen_at)"))
+        .containsExactly("-1");
   }
 
   /** The keys follow the days, apart from every 50th, whose row has a directory entry. */
