@@ -142,7 +142,8 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-order",
-      description = "account, month or range: the order in which the history is loaded. Default: account.")
+      description =
+          "account, month or range: the order in which the history is loaded. Default: account.")
   public LoadOrder loadOrder = LoadOrder.ACCOUNT;
 
   @Option(

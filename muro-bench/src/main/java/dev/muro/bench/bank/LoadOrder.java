@@ -8,7 +8,9 @@ public enum LoadOrder {
   ACCOUNT,
   /** The oldest month of all accounts, then the next one. */
   MONTH,
-  /** As {@link #ACCOUNT}, but each connection has its own range of accounts, as if it had a file. */
+  /**
+   * As {@link #ACCOUNT}, but each connection has its own range of accounts, as if it had a file.
+   */
   RANGE;
 
   /** Returns the spelling on the command line. */

@@ -14,6 +14,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class KeySpacePlacer {
   private static final Logger LOG = LoggerFactory.getLogger(KeySpacePlacer.class);
   static final int MAX_ATTEMPTS = 6;
   static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
+
+  /** The splits of one group in one round. They run one at a time, for a few round trips each. */
+  private static final int MAX_SPLIT_COUNT = 16;
 
   private final RewriteContext context;
   private final long rewriteId;
@@ -68,28 +73,51 @@ final class KeySpacePlacer {
 
   /** Blocks. */
   void placeKeySpaces() {
-    for (int attempt = 0; attempt < MAX_ATTEMPTS && !isCancelled(); attempt++) {
+    int roundCount = MAX_ATTEMPTS;
+    for (int count = context.directory().getLayout().getRoutes().size();
+        count > MAX_SPLIT_COUNT;
+        count = Math.ceilDiv(count, MAX_SPLIT_COUNT)) {
+      roundCount++;
+    }
+    for (int round = 0; round < roundCount && !isCancelled(); round++) {
       Layout layout = context.directory().getLayout();
-      Map<GroupId, Map<GroupId, List<Span>>> misplaced = findMisplacedSpans(layout);
-      if (misplaced.isEmpty()) {
+      List<CompletableFuture<Boolean>> moves = new ArrayList<>();
+      findMisplacedSpans(layout)
+          .forEach(
+              (owner, spansByTarget) -> moves.addAll(startMoves(layout, owner, spansByTarget)));
+      if (moves.isEmpty()) {
         return;
       }
-      List<CompletableFuture<Boolean>> moves = new ArrayList<>();
-      misplaced.forEach(
-          (target, spansByOwner) ->
-              spansByOwner.forEach(
-                  (owner, spans) ->
-                      moves.add(
-                          moveSpans(
-                              context.admin(),
-                              requireNonNull(layout.findGroup(owner)),
-                              spans,
-                              requireNonNull(layout.findGroup(target)),
-                              List.of()))));
       if (Futures.await(Futures.collectAll(moves)).contains(false)) {
         context.sleepFor(RETRY_INTERVAL);
       }
     }
+  }
+
+  /**
+   * Moves the spans of {@code ownerId} to their targets. Those of many targets travel together to
+   * the nodes of the first, where the next round divides them.
+   */
+  private List<CompletableFuture<Boolean>> startMoves(
+      Layout layout, GroupId ownerId, Map<GroupId, List<Span>> spansByTarget) {
+    GroupAdmin admin = context.admin();
+    GroupRoute owner = requireNonNull(layout.findGroup(ownerId));
+    List<CompletableFuture<Boolean>> moves = new ArrayList<>();
+    CompletableFuture<?> previousSplit = CompletableFuture.completedFuture(true);
+    for (List<GroupId> targetIds :
+        spansByTarget.keySet().stream()
+            .gather(Gatherers.windowFixed(Math.ceilDiv(spansByTarget.size(), MAX_SPLIT_COUNT)))
+            .toList()) {
+      GroupRoute target = requireNonNull(layout.findGroup(targetIds.getFirst()));
+      List<Span> spans =
+          SpanSets.normalize(
+              targetIds.stream().map(spansByTarget::get).flatMap(List::stream).toList());
+      CompletableFuture<GroupAdmin.SplitResult> split =
+          previousSplit.thenCompose(_ -> splitSpans(admin, owner, spans, target));
+      previousSplit = split.handle((_, _) -> true);
+      moves.add(finishMove(admin, split, target, List.of(), /* merges= */ targetIds.size() == 1));
+    }
+    return moves;
   }
 
   /** Returns the key space beside which {@code keySpaceId} belongs, or null if there is none. */
@@ -125,7 +153,7 @@ final class KeySpacePlacer {
     return familyMember == null ? null : familyMember.id();
   }
 
-  /** Returns the spans by the group that should own them, and then by their present owner. */
+  /** Returns the spans by their present owner, and then by the group that should own them. */
   private Map<GroupId, Map<GroupId, List<Span>>> findMisplacedSpans(Layout layout) {
     Map<GroupId, Map<GroupId, List<Span>>> misplaced = new LinkedHashMap<>();
     sources.forEach(
@@ -135,8 +163,8 @@ final class KeySpacePlacer {
                 layout.partitionSpan(StorageKeys.translateSpan(target.span(), keySpaceId))) {
               if (!present.route().getGroupId().equals(target.route().getGroupId())) {
                 misplaced
-                    .computeIfAbsent(target.route().getGroupId(), _ -> new LinkedHashMap<>())
-                    .computeIfAbsent(present.route().getGroupId(), _ -> new ArrayList<>())
+                    .computeIfAbsent(present.route().getGroupId(), _ -> new LinkedHashMap<>())
+                    .computeIfAbsent(target.route().getGroupId(), _ -> new ArrayList<>())
                     .add(present.span());
               }
             }
@@ -155,13 +183,27 @@ final class KeySpacePlacer {
       List<Span> spans,
       GroupRoute target,
       List<NodeId> absentVoters) {
-    CompletableFuture<GroupAdmin.SplitResult> split =
-        admin.split(
-            owner.getGroupId(),
-            GroupAdmin.ANY_GENERATION,
-            spans,
-            /* provisional= */ !owner.descriptor().hasVoters(target.descriptor().voters()));
+    CompletableFuture<GroupAdmin.SplitResult> split = splitSpans(admin, owner, spans, target);
     Futures.await(split.handle((_, _) -> true));
+    return finishMove(admin, split, target, absentVoters, /* merges= */ true);
+  }
+
+  private static CompletableFuture<GroupAdmin.SplitResult> splitSpans(
+      GroupAdmin admin, GroupRoute owner, List<Span> spans, GroupRoute target) {
+    return admin.split(
+        owner.getGroupId(),
+        GroupAdmin.ANY_GENERATION,
+        spans,
+        /* provisional= */ !owner.descriptor().hasVoters(target.descriptor().voters()));
+  }
+
+  /** Moves the new group of {@code split} to the nodes of {@code target}; false if that fails. */
+  private static CompletableFuture<Boolean> finishMove(
+      GroupAdmin admin,
+      CompletableFuture<GroupAdmin.SplitResult> split,
+      GroupRoute target,
+      List<NodeId> absentVoters,
+      boolean merges) {
     return split
         .thenCompose(
             result ->
@@ -171,13 +213,15 @@ final class KeySpacePlacer {
                     target.descriptor().voters(),
                     absentVoters))
         .thenCompose(
-            result -> admin.merge(target.getGroupId(), result.descriptor().groupId(), absentVoters))
+            result ->
+                merges
+                    ? admin.merge(target.getGroupId(), result.descriptor().groupId(), absentVoters)
+                    : CompletableFuture.completedFuture(result.descriptor()))
         .handle(
             (_, failure) -> {
               if (failure != null) {
                 LOG.info(
-                    "cannot move new key spaces from {} to {}: {}",
-                    owner.getGroupId(),
+                    "cannot move new key spaces to {}: {}",
                     target.getGroupId(),
                     Futures.unwrap(failure).getMessage());
               }
