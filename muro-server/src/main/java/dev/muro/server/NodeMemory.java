@@ -1,5 +1,9 @@
 package dev.muro.server;
 
+import dev.muro.storage.cache.ResidentSpans;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.muro.common.MemoryPages;
 import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
@@ -7,9 +11,11 @@ import java.io.UncheckedIOException;
 
 /**
  * The one account of a node's memory, in multiples of its heap's size. Resident spans take what the
- * heap, direct buffers, RocksDB and the JVM leave of it.
+ * heap, direct buffers, RocksDB and the JVM normally leave of it. What those take under a backlog
+ * comes from the page cache instead, since the spans are what ends the backlog. See
+ * journal/memory-under-a-backlog.md.
  */
-record NodeMemory(long heapBytes) {
+final class NodeMemory {
   /** A node of 4 GiB then stays below 3.25 GiB, and the page cache gets the rest. */
   private static final double TOTAL_RATIO = 1.96;
 
@@ -24,6 +30,21 @@ record NodeMemory(long heapBytes) {
 
   /** Resident spans grow only below the total by this, so that noise evicts none repeatedly. */
   private static final double HYSTERESIS_RATIO = 0.03;
+
+  /** A node of 4 GiB may exceed its total by 410 MiB, which is half of its page cache. */
+  private static final double OVERDRAFT_RATIO = 0.25;
+
+  /** Spans yield only to memory that was in use at this many successive samples: two minutes. */
+  static final int SAMPLE_COUNT = 24;
+
+  private final long heapBytes;
+
+  /** The latest sizes of all but the spans and the heap's excess. */
+  private final Deque<Long> otherBytesSamples = new ArrayDeque<>();
+
+  NodeMemory(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
 
   static NodeMemory createForProcess() {
     return new NodeMemory(Runtime.getRuntime().maxMemory());
@@ -41,19 +62,41 @@ record NodeMemory(long heapBytes) {
     return scaleHeap(HINT_RATIO);
   }
 
-  /** Resizes {@code cache} by the difference between the total and the resident set. Blocking. */
+  /** Resizes {@code cache} to what the rest of the process leaves. One thread calls it. Blocking. */
   void balanceCache(RowCache cache) {
     cache.resizeResults();
+    ResidentSpans spans = cache.getResidentSpans();
     try {
-      long freeBytes =
-          Math.max(scaleHeap(TOTAL_RATIO), heapBytes + MIN_OFF_HEAP_BYTES)
-              - MemoryPages.readResidentBytes();
-      cache
-          .getResidentSpans()
-          .resizeResidentMemory(freeBytes - Math.clamp(freeBytes, 0, scaleHeap(HYSTERESIS_RATIO)));
+      spans.resizeResidentMemory(
+          computeSpanChange(
+              MemoryPages.readResidentBytes(),
+              spans.getUsableMemoryBytes(),
+              SoftHeapLimit.PROCESS.measureExcessBytes()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the resident set size", e);
     }
+  }
+
+  /**
+   * Records a sample, and returns the bytes to add to {@code spanBytes}.
+   *
+   * @param residentBytes the resident set of the process, which includes the other two
+   * @param heapExcessBytes the heap above its lowest soft limit
+   */
+  long computeSpanChange(long residentBytes, long spanBytes, long heapExcessBytes) {
+    long totalBytes = Math.max(scaleHeap(TOTAL_RATIO), heapBytes + MIN_OFF_HEAP_BYTES);
+    long otherBytes = residentBytes - spanBytes - heapExcessBytes;
+    // A starting process only grows, so its earlier samples say nothing.
+    boolean isStarting = otherBytesSamples.size() < SAMPLE_COUNT;
+    if (!isStarting) {
+      otherBytesSamples.removeFirst();
+    }
+    otherBytesSamples.addLast(otherBytes);
+    long freeBytes =
+        Math.min(
+            totalBytes - spanBytes - (isStarting ? otherBytes : Collections.min(otherBytesSamples)),
+            totalBytes + scaleHeap(OVERDRAFT_RATIO) - residentBytes);
+    return freeBytes - Math.clamp(freeBytes, 0, scaleHeap(HYSTERESIS_RATIO));
   }
 
   private long scaleHeap(double ratio) {

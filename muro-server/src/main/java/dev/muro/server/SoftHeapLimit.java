@@ -63,6 +63,12 @@ final class SoftHeapLimit {
     options.setVMOption(OPTION_NAME, Long.toString(limitBytes));
   }
 
+  /** Returns how far the heap has grown beyond the lowest limit, as it does under a backlog. */
+  long measureExcessBytes() {
+    return Math.max(
+        0, Runtime.getRuntime().totalMemory() - computeMinBytes(maxBytes, readDirectBytes()));
+  }
+
   static long computeMinBytes(long maxBytes, long directBytes) {
     return Math.max((long) (MIN_HEAP_SHARE * maxBytes), maxBytes - directBytes);
   }

@@ -75,6 +75,10 @@ final class PageMemory implements AutoCloseable {
     return (long) targetSlabCount * slabBytes / 10 * 9;
   }
 
+  long getUsableBytes() {
+    return (long) usableSlabCount * slabBytes;
+  }
+
   /** Returns whether the pages nearly fill a memory that is below its initial size. */
   boolean isShort() {
     return targetSlabCount < liveBytesBySlab.length && liveBytes > getLimitBytes() / 10 * 9;

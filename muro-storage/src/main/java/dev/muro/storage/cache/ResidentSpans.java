@@ -154,6 +154,11 @@ public final class ResidentSpans {
     return pageMemory.getLimitBytes();
   }
 
+  /** Returns the size that {@link #resizeResidentMemory} changes. Only its thread may call this. */
+  public long getUsableMemoryBytes() {
+    return pageMemory.getUsableBytes();
+  }
+
   /**
    * Changes the memory of resident spans by {@code deltaBytes}, within its bounds. A reduction
    * lowers the limit, and frees as much as the present spans allow. One thread may call it.
