@@ -143,6 +143,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The session thread, the scheduler and the collector at the peak](session-thread-cost.md)
 - [I/O model of the SQL port](sql-port-io.md)
 - [Hints that follow the rows](stored-hints.md)
+- [Packed hints](packed-hints.md)
+- [Memory under a backlog](memory-under-a-backlog.md)
 - [The tail of home reads](tail-latency.md)
 - [The teller path](teller-path.md)
 - [The CPU time of a transfer](transfer-cost.md)

@@ -25,6 +25,7 @@ public enum ClusterFeature {
   READ_GUARDS(10, "guards for the reads of transaction blocks"),
   FIXED_SIZE_GROUP_UPDATES(10, "updates of a column group without a lock on the row"),
   SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders"),
+  PACKED_HINTS(10, "packed hint segments, and their copies on all nodes of a site"),
   STAGED_PARTS(
       10, "staged deltas, conditions and reads, and staged writes that lock only their keys");
 

@@ -1,13 +1,13 @@
 package dev.muro.server;
 
-import dev.muro.storage.cache.ResidentSpans;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.muro.common.MemoryPages;
+import dev.muro.storage.cache.ResidentSpans;
 import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 
 /**
  * The one account of a node's memory, in multiples of its heap's size. Resident spans take what the
@@ -62,7 +62,9 @@ final class NodeMemory {
     return scaleHeap(HINT_RATIO);
   }
 
-  /** Resizes {@code cache} to what the rest of the process leaves. One thread calls it. Blocking. */
+  /**
+   * Resizes {@code cache} to what the rest of the process leaves. One thread calls it. Blocking.
+   */
   void balanceCache(RowCache cache) {
     cache.resizeResults();
     ResidentSpans spans = cache.getResidentSpans();

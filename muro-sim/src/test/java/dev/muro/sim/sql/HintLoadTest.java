@@ -6,6 +6,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
+import dev.muro.common.Membership;
 import dev.muro.common.NodeId;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.types.KeyCodec;
@@ -14,9 +15,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes obtain the hints of an index whose groups are led in other sites than its rows. */
 class HintLoadTest {
@@ -48,9 +52,11 @@ class HintLoadTest {
     }
   }
 
-  @Test
-  void busyNodeWithoutACopyScansTheRowsOfItsSite() {
-    startCluster(5);
+  /** With the previous protocol it scans the site's rows, as it does if segments don't fit. */
+  @ParameterizedTest
+  @ValueSource(ints = {Membership.NEWEST_VERSION - 1, Membership.NEWEST_VERSION})
+  void busyNodeWithoutACopyObtainsTheHintsOfItsSite(int protocolVersion) {
+    startCluster(5, protocolVersion);
     insertItems(0, 20_000);
     runFor(1);
     listNodes(4)
@@ -156,9 +162,58 @@ class HintLoadTest {
     }
   }
 
+  @Test
+  void busyNodeOfALargeSiteCopiesAllSegmentsAndFollowsTheirChanges() {
+    startCluster(5);
+    insertItems(0, 20_000);
+    runFor(20);
+    listNodes(REMOTE_SITE).forEach(node -> missHints(node, 19_000));
+    runFor(6);
+    for (SqlNode node : listNodes(REMOTE_SITE)) {
+      LongStream.range(0, 300).forEach(id -> fetchSuffix(node, id));
+      LongStream.range(10_000, 10_300).forEach(id -> fetchSuffix(node, id));
+    }
+    runFor(11);
+    insertItems(20_000, 20_500);
+    runFor(6);
+
+    assertThat(countHintsByNode(REMOTE_SITE, 20_500)).containsOnly(20_500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void secondaryIndexResolvesThroughThePrimaryOne(int nodesPerSite) {
+    startCluster(nodesPerSite);
+    cluster.runStatement(0, "CREATE UNIQUE INDEX items_code ON items (('c' || id))");
+    cluster.runStatement(0, "CALL muro.place_rows('items_code', NULL, NULL, 'r02', 'hq,r02,r03')");
+    insertItems(0, 20_000);
+    runFor(20);
+    for (SqlNode node : listNodes(REMOTE_SITE)) {
+      IntStream.range(19_000, 19_020)
+          .forEach(id -> runQuery(node, "SELECT * FROM items WHERE 'c' || id = 'c" + id + "'"));
+    }
+    runFor(11);
+    cluster.runStatement(0, "UPDATE items SET owner = 1 WHERE id = 15000");
+    runFor(6);
+
+    for (SqlNode node : listNodes(REMOTE_SITE)) {
+      int keySpaceId = node.getCatalog().findIndex("items_code").orElseThrow().keySpaceId();
+      for (long id : List.of(1L, 12_345L, 15_000L)) {
+        assertThat(fetchSuffix(node, StorageKeys.createKey(keySpaceId, KeyCodec.encode("c" + id))))
+            .contains(id == 15_000 ? KeyCodec.encode(1L, id) : createSuffix(id));
+      }
+    }
+  }
+
   private void startCluster(int nodesPerSite) {
-    cluster =
-        new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, nodesPerSite));
+    startCluster(nodesPerSite, Membership.NEWEST_VERSION);
+  }
+
+  private void startCluster(int nodesPerSite, int protocolVersion) {
+    Membership membership =
+        Membership.createInitial(
+            0, protocolVersion, ClusterTopology.createUniform(5, nodesPerSite).getNodes());
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, new ClusterTopology(membership));
     List.of(
             "CALL muro.pause_allocator()",
             "CREATE TABLE owners (id int PRIMARY KEY)",
@@ -190,17 +245,24 @@ class HintLoadTest {
 
   private void missHints(SqlNode node, int startId) {
     for (int id = startId; id < startId + 20; id++) {
-      String query = "SELECT * FROM items WHERE id = " + id;
-      cluster.await(node.submitTask(_ -> SqlSession.runTransaction(node, true, query)));
+      runQuery(node, "SELECT * FROM items WHERE id = " + id);
     }
   }
 
+  private void runQuery(SqlNode node, String query) {
+    cluster.await(node.submitTask(_ -> SqlSession.runTransaction(node, true, query)));
+  }
+
   private Optional<Bytes> fetchSuffix(SqlNode node, long id) {
+    return fetchSuffix(node, createKey(node, id));
+  }
+
+  private Optional<Bytes> fetchSuffix(SqlNode node, Bytes indexKey) {
     return cluster.await(
         node.submitTask(
             _ ->
                 Optional.ofNullable(
-                    node.getHints().resolveSuffixes(List.of(createKey(node, id))).getFirst())));
+                    node.getHints().resolveSuffixes(List.of(indexKey)).getFirst())));
   }
 
   private List<Long> countHintsByNode(int site, int endId) {

@@ -11,7 +11,6 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.KeyValue;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -116,27 +115,10 @@ final class ChangePublisher {
     return updates;
   }
 
-  /**
-   * Passes each change of {@code update} to its owners in this site, and a load to all its nodes.
-   */
+  /** Passes {@code update} to all nodes of this site, since any of them may have segments. */
   void relayUpdate(HintRequest.Update update) {
-    List<NodeId> siteNodes = services.listSiteNodes();
-    Map<NodeId, List<KeyValue>> changesByNode = new LinkedHashMap<>();
-    if (update.load() != null) {
-      siteNodes.forEach(node -> changesByNode.put(node, new ArrayList<>()));
-    }
-    Layout layout = services.layouts().get();
-    for (KeyValue change : update.changes()) {
-      for (NodeId owner :
-          HintOwners.selectOwners(siteNodes, HintOwners.locateRange(layout, change.key()))) {
-        changesByNode.computeIfAbsent(owner, _ -> new ArrayList<>()).add(change);
-      }
-    }
-    changesByNode.forEach(
-        (node, changes) ->
-            rpc.send(
-                node,
-                new HintRequest.Update(update.keySpaceId(), changes, update.load(), false),
-                TrafficClass.QUERY));
+    HintRequest.Update relayed =
+        new HintRequest.Update(update.keySpaceId(), update.changes(), update.load(), false);
+    services.listSiteNodes().forEach(node -> rpc.send(node, relayed, TrafficClass.QUERY));
   }
 }

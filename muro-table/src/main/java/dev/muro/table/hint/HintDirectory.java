@@ -4,6 +4,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
 import dev.muro.common.Futures;
@@ -47,7 +48,7 @@ public final class HintDirectory implements KeyHints, StoreListener {
   private static final double MIN_PRELOADED_ROW_COUNT = 100_000;
 
   /** Twice an entry's usual size, so that half of the memory is left to indexes that are missed. */
-  private static final long BYTES_PER_PRELOADED_ENTRY = 20;
+  private static final long BYTES_PER_PRELOADED_ENTRY = 8;
 
   /** Longer than the interval between two reports of a running bulk load. */
   private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
@@ -65,6 +66,7 @@ public final class HintDirectory implements KeyHints, StoreListener {
   private final RowHintDeriver deriver;
   private final SiteLookup siteLookup;
   private volatile HintSchema schema = HintSchema.EMPTY;
+  private volatile ToDoubleFunction<TableDescriptor> rowCounts = _ -> 0;
 
   /** Whether a thread is restoring or loading segments. It owns {@link #loadedIndexes}. */
   private final AtomicBoolean isLoading = new AtomicBoolean();
@@ -152,9 +154,18 @@ public final class HintDirectory implements KeyHints, StoreListener {
   /** Learns {@code entry}, and returns whether it was a miss. */
   private boolean recordMiss(KeyValue entry) {
     IndexHints index = getSchema().findIndex(entry.key());
+    PrimaryKeyLink link = index == null ? null : index.getLink();
+    if (index != null && link != null) {
+      Bytes primaryIndexKey = link.createIndexKey(link.removePath(entry.value()));
+      if (primaryIndexKey.equals(index.findPrimaryIndexKey(entry.key()))) {
+        // This index's segment is right, so only that of the primary index may be outdated.
+        boolean isPrimaryMiss = recordMiss(new KeyValue(primaryIndexKey, entry.value()));
+        return index.putSuffix(entry.key(), entry.value()) || isPrimaryMiss;
+      }
+    }
     boolean isMiss = index != null && index.putSuffix(entry.key(), entry.value());
     if (index != null && isMiss && index.recordMiss(entry.key())) {
-      services.executor().execute(() -> loadSegments(_ -> 0));
+      services.executor().execute(this::loadSegments);
     }
     return isMiss;
   }
@@ -215,7 +226,8 @@ public final class HintDirectory implements KeyHints, StoreListener {
   public SequencedMap<String, Runnable> createRefreshTasks(
       ToDoubleFunction<TableDescriptor> rowCounts) {
     SequencedMap<String, Runnable> tasks = new LinkedHashMap<>();
-    tasks.put("hint segments", () -> loadSegments(rowCounts));
+    this.rowCounts = rowCounts;
+    tasks.put("hint segments", this::loadSegments);
     tasks.put(
         "hint changes",
         () -> {
@@ -259,7 +271,7 @@ public final class HintDirectory implements KeyHints, StoreListener {
     }
   }
 
-  private void loadSegments(ToDoubleFunction<TableDescriptor> rowCounts) {
+  private void loadSegments() {
     if (isLoading.getAndSet(true)) {
       return;
     }
@@ -281,6 +293,7 @@ public final class HintDirectory implements KeyHints, StoreListener {
           maxSegmentBytes
               / (BYTES_PER_PRELOADED_ENTRY
                   * HintOwners.computeOwnedShare(services.listSiteNodes()));
+      Map<IndexHints, Double> rowCountsByIndex = new LinkedHashMap<>();
       for (IndexHints index : current.indexes().values()) {
         double rowCount =
             rowCounts.applyAsDouble(current.tablesByIndex().get(index.getKeySpaceId()));
@@ -288,9 +301,23 @@ public final class HintDirectory implements KeyHints, StoreListener {
             rowCount >= MIN_PRELOADED_ROW_COUNT && rowCount <= remainingEntryCount;
         remainingEntryCount -= isPreloaded ? rowCount : 0;
         if (isPreloaded || index.isInDemand()) {
-          loadedIndexes.add(index);
-          loader.refreshSegments(index);
+          PrimaryKeyLink link = index.getLink();
+          if (link != null) {
+            rowCountsByIndex.put(link.primaryHints(), rowCount);
+          }
+          rowCountsByIndex.put(index, rowCount);
         }
+      }
+      double copiedEntryCount = 0;
+      for (Map.Entry<IndexHints, Double> entry : rowCountsByIndex.entrySet()) {
+        IndexHints index = entry.getKey();
+        boolean fits =
+            services.topology().isActive(ClusterFeature.PACKED_HINTS)
+                && (copiedEntryCount + entry.getValue()) * BYTES_PER_PRELOADED_ENTRY
+                    <= maxSegmentBytes;
+        loadedIndexes.add(index);
+        loader.refreshSegments(index, fits);
+        copiedEntryCount += index.isCopiedWhole() ? entry.getValue() : 0;
       }
     } finally {
       isLoading.set(false);
@@ -318,7 +345,7 @@ public final class HintDirectory implements KeyHints, StoreListener {
 
   private CompletableFuture<HintRequest.Response> handleRequest(HintRequest request) {
     return switch (request) {
-      case HintRequest.Lookup lookup -> CompletableFuture.completedFuture(answerLookup(lookup));
+      case HintRequest.Lookup lookup -> serveLookup(lookup);
       case HintRequest.Miss(KeyValue entry) -> {
         recordMiss(entry);
         yield CompletableFuture.completedFuture(new HintRequest.Response(null, List.of()));
@@ -331,6 +358,16 @@ public final class HintDirectory implements KeyHints, StoreListener {
                     index == null ? null : fetcher.getSegment(index, fetch).encode(), List.of());
               },
               services.executor());
+      case HintRequest.Copy(HintRequest.Fetch fetch) ->
+          CompletableFuture.supplyAsync(
+              () -> {
+                IndexHints index = getSchema().findIndex(fetch.span().start());
+                HintSegment segment =
+                    index == null ? null : SegmentFetcher.findStoredSegment(index, fetch);
+                return new HintRequest.Response(
+                    segment == null ? null : segment.encode(), List.of());
+              },
+              services.executor());
       case HintRequest.Update update ->
           CompletableFuture.supplyAsync(
               () -> {
@@ -339,6 +376,25 @@ public final class HintDirectory implements KeyHints, StoreListener {
               },
               services.executor());
     };
+  }
+
+  /** Asks the owners in the primary index first, if this node has only some rows' primary keys. */
+  private CompletableFuture<HintRequest.Response> serveLookup(HintRequest.Lookup lookup) {
+    HintRequest.Response response = answerLookup(lookup);
+    HintSchema current = getSchema();
+    IndexHints index = current.findIndex(lookup.indexKeys().getFirst());
+    if (index == null
+        || index.getLink() == null
+        || response.hints().size() == lookup.indexKeys().size()) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          siteLookup.fetchPrimaryHints(
+              current.tablesByIndex().get(index.getKeySpaceId()), index, lookup.indexKeys());
+          return answerLookup(lookup);
+        },
+        services.executor());
   }
 
   private HintRequest.Response answerLookup(HintRequest.Lookup lookup) {
@@ -363,8 +419,10 @@ public final class HintDirectory implements KeyHints, StoreListener {
       }
       Map<StoredSegment, List<KeyValue>> changesBySegment = new LinkedHashMap<>();
       for (KeyValue change : update.changes()) {
-        index.putSuffix(change.key(), change.value());
         StoredSegment stored = index.findSegment(change.key());
+        if (stored != null || services.isOwner(change.key())) {
+          index.putSuffix(change.key(), change.value());
+        }
         if (stored != null && !stored.isOutdated()) {
           stored.recordChange();
           changesBySegment.computeIfAbsent(stored, _ -> new ArrayList<>()).add(change);

@@ -30,6 +30,9 @@ sealed interface HintRequest {
   record Update(int keySpaceId, List<KeyValue> changes, @Nullable BulkLoad load, boolean needsRelay)
       implements HintRequest {}
 
+  /** Asks an owner in the same site for a segment that it has stored. */
+  record Copy(Fetch fetch) implements HintRequest {}
+
   /**
    * The state of a bulk load of {@code spans}.
    *

@@ -48,6 +48,8 @@ record HintSchema(
         }
       }
       if (!hinted.isEmpty()) {
+        PrimaryKeyLink link = PrimaryKeyLink.find(table, hinted);
+        hinted.forEach(index -> index.hints().setLink(link));
         next.tables.put(table.id(), HintedTable.of(table, hinted));
       }
     }

@@ -1,6 +1,6 @@
 package dev.muro.table.hint;
 
-import dev.muro.catalog.StorageKeys;
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
@@ -10,101 +10,85 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hints of one range of an index, as an immutable hash table outside the heap. Nodes copy it as
- * it is.
- *
- * <p>An entry is 16 bits of its key's hash, so about one lookup in 8,000 of an absent key finds
- * another key's suffix; the index of a <em>template</em>; and the bits in which the suffix differs
- * from that template. A template has the number of those bits, whether the key's own values follow,
- * the number of bytes, and the minimum and bit width of each byte.
+ * The hints of one range of an index, as an immutable table outside the heap. Nodes copy it as it
+ * is.
  *
  * @param span the index keys that it covers
  * @param timestamp the wall time at which the index was read
- * @param table the bit offset of each bucket and of their end, the byte offset of each template,
- *     the templates, and the buckets' entries
+ * @param hasPrimaryKeys whether the values are the rows' primary keys, whose own hints complete
+ *     them, instead of whole suffixes
  */
-record HintSegment(Span span, long timestamp, int entryCount, int templateCount, ByteBuffer table) {
-  static final int TEMPLATE_HEADER_BYTES = 4;
-  private static final int ENTRIES_PER_BUCKET = 8;
+record HintSegment(
+    Span span, long timestamp, int entryCount, boolean hasPrimaryKeys, SegmentTable table) {
 
-  /** A segment on the wire. */
-  record Encoded(Span span, long timestamp, int entryCount, int templateCount, Bytes table) {
+  /** A segment on the wire. {@code templateCount} is that of a {@link BucketTable}. */
+  record Encoded(
+      Span span,
+      long timestamp,
+      int entryCount,
+      int templateCount,
+      Bytes table,
+      @AddedField boolean isPacked,
+      @AddedField boolean hasPrimaryKeys) {
     HintSegment decode() {
       ByteBuffer copy = ByteBuffer.allocateDirect(table.length()).put(0, table.unwrap());
-      return new HintSegment(span, timestamp, entryCount, templateCount, copy);
+      return new HintSegment(
+          span,
+          timestamp,
+          entryCount,
+          hasPrimaryKeys,
+          isPacked ? new PackedTable(copy) : new BucketTable(entryCount, templateCount, copy));
     }
   }
 
+  /** Builds a segment with a {@link BucketTable} of whole suffixes. */
   static HintSegment build(Span span, long timestamp, List<KeyValue> indexEntries) {
-    return new HintSegmentEncoder(indexEntries).encodeSegment(span, timestamp).decode();
+    BucketTable table = new BucketTableEncoder(indexEntries).encodeTable();
+    return new HintSegment(span, timestamp, table.entryCount(), false, table).encode().decode();
+  }
+
+  /** Builds a segment with a {@link PackedTable}, unless the values of {@code entries} bar that. */
+  static HintSegment buildCompact(
+      Span span, long timestamp, List<KeyValue> entries, boolean hasPrimaryKeys) {
+    SegmentTable table = PackedTableEncoder.tryEncodeTable(entries);
+    int entryCount = entries.size();
+    if (table == null) {
+      BucketTable buckets = new BucketTableEncoder(entries).encodeTable();
+      table = buckets;
+      entryCount = buckets.entryCount();
+    }
+    return new HintSegment(span, timestamp, entryCount, hasPrimaryKeys, table).encode().decode();
   }
 
   /** Returns the same table for the keys in {@code limit}, which must overlap its span. */
   HintSegment restrictTo(Span limit) {
     return new HintSegment(
-        Objects.requireNonNull(span.intersect(limit)), timestamp, entryCount, templateCount, table);
+        Objects.requireNonNull(span.intersect(limit)),
+        timestamp,
+        entryCount,
+        hasPrimaryKeys,
+        table);
   }
 
-  /** Returns the hint for {@code indexKey}, whose {@link HintTable#hashKey} is {@code hash}. */
-  @Nullable Bytes findSuffix(Bytes indexKey, long hash) {
-    int bucketCount = getBucketCount(entryCount);
-    int bucket = getBucket(hash, bucketCount);
-    int indexBits = countBits(templateCount - 1);
-    int endOffset = table.getInt((bucket + 1) * Integer.BYTES);
-    for (int offset = table.getInt(bucket * Integer.BYTES); offset < endOffset; ) {
-      boolean matches = readBits(offset, Short.SIZE) == (hash & 0xffff);
-      int templateIndex = readBits(offset + Short.SIZE, indexBits);
-      int templateOffset = table.getInt((bucketCount + 1 + templateIndex) * Integer.BYTES);
-      offset += Short.SIZE + indexBits;
-      if (matches) {
-        return readSuffix(templateOffset, offset, indexKey);
-      }
-      offset += table.getShort(templateOffset);
-    }
-    return null;
-  }
-
-  private Bytes readSuffix(int templateOffset, int firstBitOffset, Bytes indexKey) {
-    int keyLength =
-        table.get(templateOffset + 2) == 0 ? 0 : indexKey.length() - StorageKeys.KEY_SPACE_BYTES;
-    int length = table.get(templateOffset + 3);
-    byte[] suffix = new byte[length + keyLength];
-    int bitOffset = firstBitOffset;
-    for (int index = 0; index < length; index++) {
-      int fieldOffset = templateOffset + TEMPLATE_HEADER_BYTES + 2 * index;
-      int bitCount = table.get(fieldOffset + 1);
-      suffix[index] = (byte) (table.get(fieldOffset) + readBits(bitOffset, bitCount));
-      bitOffset += bitCount;
-    }
-    System.arraycopy(indexKey.unwrap(), indexKey.length() - keyLength, suffix, length, keyLength);
-    return Bytes.wrap(suffix);
-  }
-
-  private int readBits(int bitOffset, int bitCount) {
-    int word = table.getInt(bitOffset / Byte.SIZE);
-    return (word >>> (Integer.SIZE - bitOffset % Byte.SIZE - bitCount)) & ((1 << bitCount) - 1);
+  /** Returns the value of {@code indexKey}, whose {@link HintTable#hashKey} is {@code hash}. */
+  @Nullable Bytes findValue(Bytes indexKey, long hash) {
+    return table.findValue(indexKey, hash);
   }
 
   Encoded encode() {
     byte[] copy = new byte[getSizeBytes()];
-    table.get(0, copy);
-    return new Encoded(span, timestamp, entryCount, templateCount, Bytes.wrap(copy));
+    table.buffer().get(0, copy);
+    return new Encoded(
+        span,
+        timestamp,
+        entryCount,
+        table instanceof BucketTable buckets ? buckets.templateCount() : 0,
+        Bytes.wrap(copy),
+        table instanceof PackedTable,
+        hasPrimaryKeys);
   }
 
   int getSizeBytes() {
-    return table.capacity();
-  }
-
-  /** Returns the bits that hold any number up to {@code maxValue}. */
-  static int countBits(int maxValue) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(maxValue);
-  }
-
-  static int getBucketCount(int entryCount) {
-    return entryCount / ENTRIES_PER_BUCKET + 1;
-  }
-
-  static int getBucket(long hash, int bucketCount) {
-    return (int) ((hash >>> Integer.SIZE) % bucketCount);
+    return table.buffer().capacity();
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.table.hint;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -20,6 +21,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the hints of a node use.
@@ -49,6 +51,22 @@ public record HintServices(
 
   List<NodeId> listSiteNodes() {
     return topology.getNodesOf(topology.getSiteOf(environment.nodeId()));
+  }
+
+  /** Returns whether this node is one of its site's owners of the hint for {@code indexKey}. */
+  boolean isOwner(Bytes indexKey) {
+    return listOwners(indexKey).contains(environment.nodeId());
+  }
+
+  List<NodeId> listOwners(Bytes indexKey) {
+    return HintOwners.selectOwners(
+        listSiteNodes(), HintOwners.locateRange(layouts.get(), indexKey));
+  }
+
+  /** Returns the owner that this node asks about {@code indexKey}, or null if none is reachable. */
+  @Nullable NodeId selectReachableOwner(Bytes indexKey) {
+    List<NodeId> owners = listOwners(indexKey).stream().filter(transport::isReachable).toList();
+    return owners.isEmpty() ? null : owners.get(environment.nodeId().value() % owners.size());
   }
 
   long getMonotonicNanos() {

@@ -32,6 +32,8 @@ final class IndexHints {
 
   private volatile HintSegmentIndex segmentIndex = new HintSegmentIndex(List.of());
   private volatile long segmentBytes;
+  private volatile boolean isCopiedWhole;
+  private volatile boolean exceedsMemory;
 
   /** The misses of keys outside all segments. */
   private final AtomicLong uncoveredMissCount = new AtomicLong();
@@ -41,6 +43,9 @@ final class IndexHints {
 
   /** The last report of a bulk load, if any. */
   private volatile @Nullable LoadState loadState;
+
+  /** Null for the primary index, and for a table whose suffixes don't end with its key. */
+  private volatile @Nullable PrimaryKeyLink link;
 
   /** A load counts as running until {@code deadlineNanos}, unless it is reported again. */
   private record LoadState(long deadlineNanos, long timestamp) {}
@@ -55,10 +60,41 @@ final class IndexHints {
     return keySpaceId;
   }
 
+  /** Sets the link of this index's table, which is ignored if it leads to this index. */
+  void setLink(@Nullable PrimaryKeyLink tableLink) {
+    link = tableLink == null || equals(tableLink.primaryHints()) ? null : tableLink;
+  }
+
+  @Nullable PrimaryKeyLink getLink() {
+    return link;
+  }
+
+  /** Returns the key in the primary index that a segment has for {@code indexKey}, or null. */
+  @Nullable Bytes findPrimaryIndexKey(Bytes indexKey) {
+    PrimaryKeyLink current = link;
+    HintSegment segment = current == null ? null : segmentIndex.findSegment(indexKey);
+    Bytes primaryKey =
+        segment != null && segment.hasPrimaryKeys()
+            ? segment.findValue(indexKey, HintTable.hashKey(indexKey))
+            : null;
+    return current == null || primaryKey == null ? null : current.createIndexKey(primaryKey);
+  }
+
+  private @Nullable Bytes findStoredSuffix(Bytes indexKey, long hash) {
+    HintSegment segment = segmentIndex.findSegment(indexKey);
+    Bytes value = segment == null ? null : segment.findValue(indexKey, hash);
+    if (segment == null || value == null || !segment.hasPrimaryKeys()) {
+      return value;
+    }
+    PrimaryKeyLink current = link;
+    return current == null
+        ? null
+        : current.primaryHints().findSuffix(current.createIndexKey(value));
+  }
+
   @Nullable Bytes findSuffix(Bytes indexKey) {
     long hash = HintTable.hashKey(indexKey);
-    HintSegment segment = segmentIndex.findSegment(indexKey);
-    Bytes stored = segment == null ? null : segment.findSuffix(indexKey, hash);
+    Bytes stored = findStoredSuffix(indexKey, hash);
     Bytes single =
         stored == null || correctedBuckets[getBucket(hash)] ? table.findSuffix(indexKey) : null;
     if (single == null) {
@@ -77,7 +113,8 @@ final class IndexHints {
       return false;
     }
     table.putSuffix(indexKey, suffix);
-    if (previous != null) {
+    // A primary key without a hint may get one later, which would then hide this one.
+    if (previous != null || findPrimaryIndexKey(indexKey) != null) {
       correctedBuckets[getBucket(HintTable.hashKey(indexKey))] = true;
     }
     return true;
@@ -96,20 +133,41 @@ final class IndexHints {
     return stored.recordMiss();
   }
 
+  /** Reports that another node needs the segments that this one owns. */
+  void recordDemand() {
+    uncoveredMissCount.accumulateAndGet(StoredSegment.MAX_MISS_COUNT, Math::max);
+  }
+
   void recordSiteLookup() {
     siteLookupCount.incrementAndGet();
   }
 
-  /**
-   * Returns whether other nodes have supplied so many hints that a scan of the site's rows pays.
-   */
+  /** Returns whether other nodes have supplied so many hints that having them here pays. */
   boolean hasManySiteLookups() {
     return siteLookupCount.get() >= MAX_SITE_LOOKUP_COUNT;
   }
 
+  /** Returns whether this node keeps all segments, and not only those that it owns. */
+  boolean isCopiedWhole() {
+    return isCopiedWhole;
+  }
+
+  /** Records whether all segments fit on this node, and whether it keeps them. */
+  void recordCopyDecision(boolean fits, boolean isCopiedWhole) {
+    this.exceedsMemory = !fits;
+    this.isCopiedWhole = isCopiedWhole;
+  }
+
+  /** Returns whether only a scan of the rows that its site leads can spare this node's lookups. */
+  boolean needsRowsOfSite() {
+    return exceedsMemory && hasManySiteLookups();
+  }
+
   /** Returns whether lookups justify segments. A few ad hoc ones cause no scan. */
   boolean isInDemand() {
-    return segmentBytes > 0 || uncoveredMissCount.get() >= StoredSegment.MAX_MISS_COUNT;
+    return segmentBytes > 0
+        || hasManySiteLookups()
+        || uncoveredMissCount.get() >= StoredSegment.MAX_MISS_COUNT;
   }
 
   /** Outdates the segments to which {@code load} has added at least 1%. */

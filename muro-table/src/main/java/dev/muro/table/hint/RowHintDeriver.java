@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives hints from the rows of this node's copies: from each applied write, and by one scan of a
- * span that the node has gained or found at its start. A node that often asks its site for hints
- * also scans the rows that are led there. Thread-safe.
+ * span that the node has gained or found at its start. A node that often asks its site for hints,
+ * and has no room for all segments, also scans the rows that are led there. Thread-safe.
  */
 final class RowHintDeriver {
   private static final int MAX_PENDING_BYTES = 16 << 20;
@@ -124,7 +124,9 @@ final class RowHintDeriver {
         continue;
       }
       List<NodeId> sourceNodes =
-          table.derivedIndexes().stream().anyMatch(index -> index.hints().hasManySiteLookups())
+          table.derivedIndexes().stream()
+                  .map(HintedTable.Index::hints)
+                  .anyMatch(IndexHints::needsRowsOfSite)
               ? services.listSiteNodes()
               : List.of();
       List<Span> heldSpans =

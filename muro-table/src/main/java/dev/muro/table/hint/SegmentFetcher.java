@@ -1,5 +1,6 @@
 package dev.muro.table.hint;
 
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
@@ -18,15 +19,17 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Obtains segments. The leader of an index's group reads them, and is the root of a tree in which
  * each {@linkplain HintOwners owner} gets them from its parent: the nearest owner before it, in the
- * order of identifiers from the root on. Thread-safe.
+ * order of identifiers from the root on. Any other node copies what an owner in its site has
+ * stored. Thread-safe.
  */
 final class SegmentFetcher {
 
-  /** A segment then has about 250 KiB, which a commit on a 1 Gbit/s link waits 2 ms for. */
+  /** A segment then has about 120 KiB, which a commit on a 1 Gbit/s link waits 1 ms for. */
   static final int SEGMENT_ENTRY_COUNT = 32_768;
 
   private static final int MAX_RECENT_FETCH_COUNT = 16;
@@ -61,13 +64,31 @@ final class SegmentFetcher {
               fetch,
               _ ->
                   CompletableFuture.supplyAsync(
-                      () -> fetchFromParent(fetch).orElseGet(() -> readIndex(fetch.span())),
+                      () -> fetchFromParent(fetch).orElseGet(() -> readIndex(index, fetch.span())),
                       services.executor()));
       if (recentFetches.size() > MAX_RECENT_FETCH_COUNT) {
         recentFetches.pollFirstEntry();
       }
     }
     return Futures.await(result);
+  }
+
+  /** As {@link #getSegment} from an owner in this site, or null if it has none yet. Blocking. */
+  @Nullable HintSegment copyFromOwner(HintRequest.Fetch fetch) {
+    NodeId owner = services.selectReachableOwner(fetch.span().start());
+    return owner == null ? null : callNode(owner, new HintRequest.Copy(fetch)).orElse(null);
+  }
+
+  /** Serves {@link #copyFromOwner}. It reads nothing, since all nodes of all sites may ask. */
+  static @Nullable HintSegment findStoredSegment(IndexHints index, HintRequest.Fetch fetch) {
+    index.recordDemand();
+    StoredSegment stored = index.findSegment(fetch.span().start());
+    if (stored != null && stored.getSegment().timestamp() < fetch.minimumTimestamp()) {
+      stored.markOutdated(fetch.minimumTimestamp());
+    }
+    return stored == null || stored.isOutdated()
+        ? null
+        : stored.getSegment().restrictTo(fetch.span());
   }
 
   /** Forgets the fetches that have ended, so that an equal request gets a new result. */
@@ -102,13 +123,17 @@ final class SegmentFetcher {
             .orElse(fetch.root());
     // A failure waits for the next refresh. A parent is late when the index's leader is, and all
     // owners would otherwise read there at once.
+    return callNode(parent, fetch);
+  }
+
+  private Optional<HintSegment> callNode(NodeId node, HintRequest request) {
     return Optional.ofNullable(
-            Futures.await(rpc.call(parent, fetch, TrafficClass.QUERY, FETCH_TIMEOUT_NANOS))
+            Futures.await(rpc.call(node, request, TrafficClass.QUERY, FETCH_TIMEOUT_NANOS))
                 .segment())
         .map(HintSegment.Encoded::decode);
   }
 
-  private HintSegment readIndex(Span span) {
+  private HintSegment readIndex(IndexHints index, Span span) {
     long timestamp = services.environment().clock().getWallNanos();
     List<KeyValue> entries = new ArrayList<>();
     Span rest = span;
@@ -120,9 +145,17 @@ final class SegmentFetcher {
       rest = result.resumeSpan();
     }
     long startNanos = services.getMonotonicNanos();
-    HintSegment segment =
-        HintSegment.build(
-            new Span(span.start(), rest == null ? span.end() : rest.start()), timestamp, entries);
+    Span covered = new Span(span.start(), rest == null ? span.end() : rest.start());
+    PrimaryKeyLink link = index.getLink();
+    HintSegment segment;
+    if (services.topology().isActive(ClusterFeature.PACKED_HINTS)) {
+      if (link != null) {
+        entries.replaceAll(entry -> new KeyValue(entry.key(), link.removePath(entry.value())));
+      }
+      segment = HintSegment.buildCompact(covered, timestamp, entries, link != null);
+    } else {
+      segment = HintSegment.build(covered, timestamp, entries);
+    }
     services.chargeWork(startNanos);
     return segment;
   }

@@ -15,11 +15,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the missing and outdated segments that this node {@linkplain HintOwners owns}. */
+/**
+ * Fetches the missing and outdated segments that this node {@linkplain HintOwners owns}. A node
+ * that often asks the owners copies all segments from them, if those fit.
+ */
 final class SegmentLoader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
 
@@ -43,8 +47,12 @@ final class SegmentLoader {
     this.freeBytes = freeBytes;
   }
 
-  /** Brings the segments of {@code index} up to date, and drops those of other owners. Blocking. */
-  void refreshSegments(IndexHints index) {
+  /**
+   * Brings the segments of {@code index} up to date. Blocking.
+   *
+   * @param fits whether this node has room for the segments of other owners, which it else drops
+   */
+  void refreshSegments(IndexHints index, boolean fits) {
     NodeId self = services.environment().nodeId();
     List<NodeId> siteNodes = services.listSiteNodes();
     Span wholeSpan = StorageKeys.createSpan(index.getKeySpaceId());
@@ -54,8 +62,20 @@ final class SegmentLoader {
         .findFirst()
         .ifPresent(stored -> stored.markOutdated(oldestTimestamp));
     Queue<HintRequest.Fetch> fetches = new ConcurrentLinkedQueue<>();
-    for (Layout.Segment range : services.layouts().get().partitionSpan(wholeSpan)) {
-      if (HintOwners.selectOwners(siteNodes, range).contains(self)) {
+    List<Layout.Segment> ranges = services.layouts().get().partitionSpan(wholeSpan);
+    Predicate<Layout.Segment> isOwned =
+        range -> HintOwners.selectOwners(siteNodes, range).contains(self);
+    // The segments of other owners show that this node needed them before its restart.
+    index.recordCopyDecision(
+        fits,
+        fits
+            && (index.hasManySiteLookups()
+                || index.isCopiedWhole()
+                || ranges.stream()
+                    .filter(isOwned.negate())
+                    .anyMatch(range -> !index.listSegments(range.span()).isEmpty())));
+    for (Layout.Segment range : ranges) {
+      if (index.isCopiedWhole() || isOwned.test(range)) {
         fetches.addAll(planFetches(index, range));
       } else if (!index.listSegments(range.span()).isEmpty()) {
         index.replaceSegments(range.span(), null).forEach(files::deleteSegment);
@@ -110,9 +130,15 @@ final class SegmentLoader {
       try {
         for (Span rest = fetch.span();
             !rest.isEmpty() && canLoad(index, rest.start(), fetch.root()); ) {
+          HintRequest.Fetch next =
+              new HintRequest.Fetch(rest, fetch.minimumTimestamp(), fetch.root());
           HintSegment segment =
-              fetcher.getSegment(
-                  index, new HintRequest.Fetch(rest, fetch.minimumTimestamp(), fetch.root()));
+              index.isCopiedWhole() && !services.isOwner(rest.start())
+                  ? fetcher.copyFromOwner(next)
+                  : fetcher.getSegment(index, next);
+          if (segment == null) {
+            break;
+          }
           long startNanos = services.getMonotonicNanos();
           index
               .replaceSegments(segment.span(), files.storeSegment(segment))

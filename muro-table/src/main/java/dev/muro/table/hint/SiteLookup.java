@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -40,6 +41,7 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
     if (siteNodes.size() == 1) {
       return;
     }
+    fetchPrimaryHints(table, index, indexKeys);
     Layout layout = services.layouts().get();
     Map<NodeId, List<Bytes>> keysByNode = new LinkedHashMap<>();
     List<Bytes> missingKeys = new ArrayList<>();
@@ -49,14 +51,9 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
         continue;
       }
       missingKeys.add(key);
-      List<NodeId> owners =
-          HintOwners.selectOwners(siteNodes, range).stream()
-              .filter(services.transport()::isReachable)
-              .toList();
-      if (!owners.isEmpty() && !owners.contains(self)) {
-        keysByNode
-            .computeIfAbsent(owners.get(self.value() % owners.size()), _ -> new ArrayList<>())
-            .add(key);
+      NodeId owner = services.isOwner(key) ? null : services.selectReachableOwner(key);
+      if (owner != null) {
+        keysByNode.computeIfAbsent(owner, _ -> new ArrayList<>()).add(key);
       }
     }
     askNodes(index, keysByNode, OWNER_TIMEOUT_NANOS);
@@ -78,14 +75,21 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
     askNodes(index, keysByNode, HOLDER_TIMEOUT_NANOS);
   }
 
+  /** Fetches the hints of the primary keys that the segments of {@code index} have. Blocking. */
+  void fetchPrimaryHints(TableDescriptor table, IndexHints index, List<Bytes> indexKeys) {
+    PrimaryKeyLink link = index.getLink();
+    List<Bytes> primaryIndexKeys =
+        indexKeys.stream().map(index::findPrimaryIndexKey).filter(Objects::nonNull).toList();
+    if (link != null && !primaryIndexKeys.isEmpty()) {
+      fetchHints(table, link.primaryHints(), primaryIndexKeys);
+    }
+  }
+
   /**
    * Reports {@code entry}, which was read from the index, to its owners unless this node is one.
    */
   void reportMiss(KeyValue entry) {
-    List<NodeId> owners =
-        HintOwners.selectOwners(
-            services.listSiteNodes(),
-            HintOwners.locateRange(services.layouts().get(), entry.key()));
+    List<NodeId> owners = services.listOwners(entry.key());
     if (!owners.contains(services.environment().nodeId())) {
       owners.forEach(owner -> rpc.send(owner, new HintRequest.Miss(entry), TrafficClass.QUERY));
     }

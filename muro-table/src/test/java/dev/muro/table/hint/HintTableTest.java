@@ -93,6 +93,6 @@ class HintTableTest {
   }
 
   private static @Nullable Bytes findSuffix(HintSegment segment, Bytes key) {
-    return segment.findSuffix(key, HintTable.hashKey(key));
+    return segment.findValue(key, HintTable.hashKey(key));
   }
 }

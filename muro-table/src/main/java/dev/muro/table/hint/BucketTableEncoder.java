@@ -1,8 +1,6 @@
 package dev.muro.table.hint;
 
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
-import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.KeyCodec;
 import java.nio.ByteBuffer;
@@ -14,15 +12,15 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Writes the table of one {@link HintSegment}. */
-final class HintSegmentEncoder {
+/** Writes one {@link BucketTable}. */
+final class BucketTableEncoder {
   /** Suffixes whose values have the same offsets share a template. */
   private record Shape(List<Integer> valueOffsets, int length, boolean endsWithKey) {}
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Template(int index, int[] minimums, int[] maximums) {
     int getBitCount(int byteIndex) {
-      return HintSegment.countBits(maximums[byteIndex] - minimums[byteIndex]);
+      return BucketTable.countBits(maximums[byteIndex] - minimums[byteIndex]);
     }
   }
 
@@ -33,34 +31,24 @@ final class HintSegmentEncoder {
   private final ByteBuffer table;
   private int bitOffset;
 
-  HintSegmentEncoder(List<KeyValue> indexEntries) {
+  BucketTableEncoder(List<KeyValue> indexEntries) {
     int maxBytes = 4 * Integer.BYTES;
     for (KeyValue entry : indexEntries) {
       if (entry.value().length() <= HintTable.MAX_SUFFIX_BYTES) {
-        addEntry(entry.key(), entry.value());
+        addEntry(entry);
         maxBytes += Integer.BYTES + 1 + entry.value().length();
       }
     }
     for (Shape shape : templates.keySet()) {
-      maxBytes += Integer.BYTES + HintSegment.TEMPLATE_HEADER_BYTES + 2 * shape.length();
+      maxBytes += Integer.BYTES + BucketTable.TEMPLATE_HEADER_BYTES + 2 * shape.length();
     }
     table = ByteBuffer.allocate(maxBytes);
   }
 
-  private void addEntry(Bytes key, Bytes suffix) {
+  private void addEntry(KeyValue entry) {
+    Bytes suffix = entry.value();
     byte[] bytes = suffix.unwrap();
-    int keyLength = key.length() - StorageKeys.KEY_SPACE_BYTES;
-    boolean endsWithKey =
-        keyLength > 0
-            && keyLength <= bytes.length
-            && Arrays.equals(
-                bytes,
-                bytes.length - keyLength,
-                bytes.length,
-                key.unwrap(),
-                StorageKeys.KEY_SPACE_BYTES,
-                key.length());
-    int length = bytes.length - (endsWithKey ? keyLength : 0);
+    int length = bytes.length - SegmentTable.countRepeatedKeyBytes(entry);
     List<Integer> valueOffsets = new ArrayList<>();
     for (int offset = 0;
         offset >= 0 && offset < length;
@@ -69,7 +57,7 @@ final class HintSegmentEncoder {
     }
     Template template =
         templates.computeIfAbsent(
-            new Shape(valueOffsets, length, endsWithKey),
+            new Shape(valueOffsets, length, length < bytes.length),
             _ -> {
               int[] values = IntStream.range(0, length).map(index -> bytes[index] & 0xff).toArray();
               return new Template(templates.size(), values, values.clone());
@@ -78,25 +66,24 @@ final class HintSegmentEncoder {
       template.minimums()[index] = Math.min(template.minimums()[index], bytes[index] & 0xff);
       template.maximums()[index] = Math.max(template.maximums()[index], bytes[index] & 0xff);
     }
-    entries.add(new Entry(HintTable.hashKey(key), suffix, template));
+    entries.add(new Entry(HintTable.hashKey(entry.key()), suffix, template));
   }
 
-  HintSegment.Encoded encodeSegment(Span span, long timestamp) {
-    int bucketCount = HintSegment.getBucketCount(entries.size());
+  BucketTable encodeTable() {
+    int bucketCount = BucketTable.getBucketCount(entries.size());
     writeTemplates(bucketCount + 1);
     bitOffset = table.position() * Byte.SIZE;
     Map<Integer, List<Entry>> buckets =
         entries.stream()
             .collect(
-                Collectors.groupingBy(entry -> HintSegment.getBucket(entry.hash(), bucketCount)));
+                Collectors.groupingBy(entry -> BucketTable.getBucket(entry.hash(), bucketCount)));
     for (int bucket = 0; bucket <= bucketCount; bucket++) {
       table.putInt(bucket * Integer.BYTES, bitOffset);
       buckets.getOrDefault(bucket, List.of()).forEach(this::writeEntry);
     }
     // Bits are read four bytes at a time.
     byte[] bytes = Arrays.copyOf(table.array(), bitOffset / Byte.SIZE + Integer.BYTES);
-    return new HintSegment.Encoded(
-        span, timestamp, entries.size(), templates.size(), Bytes.wrap(bytes));
+    return new BucketTable(entries.size(), templates.size(), ByteBuffer.wrap(bytes));
   }
 
   private void writeTemplates(int firstOffsetIndex) {
@@ -117,7 +104,7 @@ final class HintSegmentEncoder {
   private void writeEntry(Entry entry) {
     Template template = entry.template();
     writeBits((int) entry.hash() & 0xffff, Short.SIZE);
-    writeBits(template.index(), HintSegment.countBits(templates.size() - 1));
+    writeBits(template.index(), BucketTable.countBits(templates.size() - 1));
     for (int index = 0; index < template.minimums().length; index++) {
       writeBits(
           (entry.suffix().unwrap()[index] & 0xff) - template.minimums()[index],
