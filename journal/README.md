@@ -60,6 +60,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Wrong wall clocks and suspended machines](clock-faults.md)
 - [Costs that grow with the cluster](cluster-size.md)
+- [Storms and idle costs at 1,000 nodes](thousand-nodes.md)
 - [Corrupt, full and hung disks](disk-faults.md)
 - [Failover time, and one deadline per statement](failover-and-deadlines.md)
 - [Losing the hot site at the peak](failover-at-the-peak.md)

@@ -186,7 +186,7 @@ public final class RelayingTransport implements Transport {
   private void probeRoutes() {
     environment.loop().schedule(PROBE_INTERVAL_NANOS, this::probeRoutes);
     Set<NodeId> unreachable = new LinkedHashSet<>(direct.getUnreachablePeers());
-    unreachable.removeIf(peer -> !grid.getTopology().isAdmitted(peer));
+    unreachable.removeIf(peer -> !grid.getTopology().isAdmitted(peer) || isLostToItsSite(peer));
     outageRoundCounts.keySet().retainAll(unreachable);
     routes.keySet().retainAll(unreachable);
     returnRoutes.values().removeIf(route -> isExpired(route) || !direct.isReachable(route.relay()));
@@ -216,6 +216,14 @@ public final class RelayingTransport implements Transport {
         probeNewRoute(peer, relays);
       }
     }
+  }
+
+  /** The forwarder of such a peer would discard the probes, which all nodes would send it. */
+  private boolean isLostToItsSite(NodeId peer) {
+    return forwarding.needsForwarder(peer)
+        && !routes.containsKey(peer)
+        && direct.isReportedUnreachable(peer)
+        && forwarding.findForwarder(peer) != null;
   }
 
   /** A relay in another site would dial {@code peer}, so after a start it is the last resort. */

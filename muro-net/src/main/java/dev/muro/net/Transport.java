@@ -39,6 +39,14 @@ public interface Transport {
     return !getUnreachablePeers().contains(node);
   }
 
+  /**
+   * Returns whether no neighbor in the site of {@code node}, which is no {@linkplain PeerGrid
+   * neighbor} itself, reports it as reachable. Confined to the node loop.
+   */
+  default boolean isReportedUnreachable(NodeId node) {
+    return false;
+  }
+
   /** Returns {@link LinkStatistics#rttNanos} for {@code node}, and 0 for this node. */
   long getRttNanos(NodeId node);
 

@@ -252,6 +252,12 @@ public final class SimulatedNetwork {
     }
 
     @Override
+    public boolean isReportedUnreachable(NodeId peer) {
+      Endpoint other = endpoints.get(peer);
+      return other == null || other.loop.isStopped() || other.loop.isPaused();
+    }
+
+    @Override
     public Set<NodeId> getUnreachablePeers() {
       return topology.getMembership().members().stream()
           .map(Member::id)

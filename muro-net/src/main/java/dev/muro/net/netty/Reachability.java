@@ -89,6 +89,10 @@ final class Reachability {
     }
   }
 
+  boolean isReportedReachable(NodeId peer) {
+    return reportedPeers.contains(peer);
+  }
+
   /** Returns the peers that their site reaches and this node does not. Only a ping ends that. */
   List<NodeId> listDisputedPeers() {
     return unreachablePeers.stream().filter(reportedPeers::contains).toList();

@@ -1,10 +1,13 @@
 package dev.muro.net.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Member;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeAddress;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -67,6 +70,31 @@ public final class OperatorSession {
       throw new IOException("the address of node " + nodeName + " is unknown");
     }
     return client.call(address, operation, request, timeout);
+  }
+
+  /**
+   * Like {@link #callAll}, for an idempotent {@code operation}. It calls the nodes whose calls have
+   * timed out once more, since among hundreds of starting nodes some are slow.
+   */
+  public <Q, R> Replies<R> callAllWithRetry(
+      Collection<String> nodeNames, Operation<Q, R> operation, Q request, Duration timeout) {
+    Replies<R> first = callAll(nodeNames, operation, request, timeout);
+    List<String> slowNames =
+        first.failures().entrySet().stream()
+            .filter(failure -> failure.getValue().getCause() instanceof SocketTimeoutException)
+            .map(Map.Entry::getKey)
+            .toList();
+    Replies<R> second = callAll(slowNames, operation, request, timeout.multipliedBy(2));
+    Replies<R> replies = new Replies<>(new LinkedHashMap<>(), new LinkedHashMap<>());
+    for (String name : nodeNames) {
+      Replies<R> last = slowNames.contains(name) ? second : first;
+      if (last.failures().containsKey(name)) {
+        replies.failures().put(name, last.failures().get(name));
+      } else {
+        replies.responses().put(name, requireNonNull(last.responses().get(name)));
+      }
+    }
+    return replies;
   }
 
   /** Sends {@code request} to all of {@code nodeNames} in parallel. */

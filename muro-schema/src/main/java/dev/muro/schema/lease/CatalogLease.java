@@ -2,18 +2,22 @@ package dev.muro.schema.lease;
 
 import dev.muro.common.Clock;
 import dev.muro.common.Environment;
+import dev.muro.common.NodeId;
 import dev.muro.net.Transport;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.SingleFlight;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.ProvenAge;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 
 /**
  * Tells which catalog version includes every acknowledged schema change, mostly without a round
@@ -31,6 +35,7 @@ public final class CatalogLease {
   private final CatalogStore store;
   private final SiteConfirmations siteConfirmations;
   private final RenewedLease<Long> versionLease;
+  private final SingleFlight joinedRead = new SingleFlight(UnaryOperator.identity());
   private volatile boolean hasRefreshFailed;
 
   /**
@@ -41,7 +46,12 @@ public final class CatalogLease {
   CatalogLease(
       Environment environment, Transport transport, CatalogStore store, Executor executor) {
     this.clock = environment.clock();
-    this.siteConfirmations = new SiteConfirmations(environment, transport, store);
+    this.siteConfirmations =
+        new SiteConfirmations(
+            environment,
+            transport,
+            store,
+            uptimeNanos -> CompletableFuture.supplyAsync(() -> joinRead(uptimeNanos), executor));
     this.store = store;
     this.versionLease =
         new RenewedLease<>(
@@ -98,13 +108,34 @@ public final class CatalogLease {
   /** Brings the cache up to a version that was the newest less than a second ago. Blocks. */
   public CatalogConfirmation confirmCache() {
     boolean needsOwnRead = !hasReadSystemGroup || !store.getCache().includesUnfencedRevocations();
-    CatalogConfirmation shared = needsOwnRead ? null : siteConfirmations.fetchConfirmation();
-    if (shared == null) {
+    List<NodeId> sources = siteConfirmations.listSources();
+    if (sources.isEmpty()) {
       return readSystemGroup();
+    }
+    long uptimeNanos = clock.getUptimeNanos();
+    CatalogConfirmation shared = needsOwnRead ? null : siteConfirmations.fetchConfirmation(sources);
+    if (shared == null) {
+      return joinRead(uptimeNanos);
     }
     hasRefreshFailed = false;
     store.getCache().recordConfirmation(shared);
     return shared;
+  }
+
+  /**
+   * Returns the confirmation of a read that began at or after {@code minUptimeNanos}. Only one such
+   * read runs at a time, so a slow system group gets fewer requests. Blocks.
+   */
+  private CatalogConfirmation joinRead(long minUptimeNanos) {
+    while (true) {
+      CatalogConfirmation last = hasReadSystemGroup ? store.getCache().getConfirmation() : null;
+      if (last != null
+          && last.bootId() == clock.getBootId()
+          && last.uptimeNanos() >= minUptimeNanos) {
+        return last;
+      }
+      joinedRead.runOrJoin(this::readSystemGroup);
+    }
   }
 
   private CatalogConfirmation readSystemGroup() {

@@ -5,7 +5,6 @@ import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
-import dev.muro.net.LinkStatistics;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.Layout;
@@ -20,56 +19,98 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Asks the groups of some keys a question that any one of them can answer. Thread-safe. */
+/**
+ * Asks the groups of some keys a question that any one of them can answer. All nodes probe at once
+ * when the system group is slow, so the number of probes is bounded. Thread-safe.
+ */
 record GroupProbes(Environment environment, Transport transport, GroupDirectory directory) {
-  /** The time that the nearest group has to answer before all groups are asked. */
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
+  /** Without an answer after {@code delay}, the probes grow to {@code groupCount}. */
+  private record Hedge(Duration delay, int groupCount) {}
+
+  private static final List<Hedge> HEDGES =
+      List.of(new Hedge(Duration.ofMillis(100), 4), new Hedge(Duration.ofMillis(300), 16));
+
+  private record Candidate(Bytes key, NodeId leader, boolean isReachable, long roundTripNanos) {}
 
   /** Completes once {@code probe} succeeds for an unused key of one group of {@code spans}. */
   CompletableFuture<Boolean> probeAnyGroup(
       List<Span> spans, Function<Bytes, CompletableFuture<?>> probe) {
     List<Bytes> keys = listProbeKeys(spans);
     CompletableFuture<Boolean> result = new CompletableFuture<>();
-    Function<Bytes, CompletableFuture<Boolean>> sendProbe =
+    Function<Bytes, CompletableFuture<?>> sendProbe =
         key -> probe.apply(key).thenApply(_ -> result.complete(true));
-    CompletableFuture<Boolean> nearest = sendProbe.apply(keys.getFirst());
-    environment
-        .loop()
-        .schedule(
-            HEDGE_DELAY.toNanos(),
-            () -> {
-              if (!result.isDone()) {
-                List<CompletableFuture<Boolean>> probes = new ArrayList<>(List.of(nearest));
-                keys.stream().skip(1).map(sendProbe).forEach(probes::add);
-                var _ =
-                    CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-                        .whenComplete(
-                            (_, failure) -> {
-                              if (failure != null) {
-                                result.completeExceptionally(failure);
-                              }
-                            });
-              }
-            });
+    scheduleHedge(0, keys, List.of(sendProbe.apply(keys.getFirst())), sendProbe, result);
     return result;
   }
 
-  /** Returns an unused key in each group of {@code spans}, nearest leader first. */
+  private void scheduleHedge(
+      int hedgeIndex,
+      List<Bytes> keys,
+      List<CompletableFuture<?>> sentProbes,
+      Function<Bytes, CompletableFuture<?>> sendProbe,
+      CompletableFuture<Boolean> result) {
+    Hedge hedge = HEDGES.get(hedgeIndex);
+    environment
+        .loop()
+        .schedule(
+            hedge.delay().toNanos(),
+            () -> {
+              if (result.isDone()) {
+                return;
+              }
+              List<CompletableFuture<?>> probes = new ArrayList<>(sentProbes);
+              keys.stream()
+                  .limit(hedge.groupCount())
+                  .skip(sentProbes.size())
+                  .map(sendProbe)
+                  .forEach(probes::add);
+              if (probes.size() < keys.size()) {
+                scheduleHedge(hedgeIndex + 1, keys, probes, sendProbe, result);
+              } else {
+                var _ =
+                    CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
+                        .exceptionally(
+                            failure -> {
+                              result.completeExceptionally(failure);
+                              return null;
+                            });
+              }
+            });
+  }
+
+  /**
+   * Returns an unused key in each of the groups of {@code spans} that are most likely to answer:
+   * reachable ones, first one of each leader, and then by round trip.
+   */
   private List<Bytes> listProbeKeys(List<Span> spans) {
-    Map<NodeId, Long> roundTripNanos = new HashMap<>();
-    transport.getLinkStatistics().stream()
-        .filter(LinkStatistics::reachable)
-        .forEach(link -> roundTripNanos.put(link.peer(), link.rttNanos()));
-    roundTripNanos.put(environment.nodeId(), 0L);
     Layout layout = directory.getLayout();
     Set<GroupId> groupIds = new HashSet<>();
-    return spans.stream()
-        .flatMap(span -> layout.partitionSpan(span).stream())
-        .filter(segment -> groupIds.add(segment.route().getGroupId()))
+    List<Candidate> candidates =
+        spans.stream()
+            .flatMap(span -> layout.partitionSpan(span).stream())
+            .filter(segment -> groupIds.add(segment.route().getGroupId()))
+            .map(this::createCandidate)
+            .sorted(Comparator.comparingLong(Candidate::roundTripNanos))
+            .toList();
+    Map<NodeId, Integer> countsByLeader = new HashMap<>();
+    Map<Candidate, Integer> ranks = new HashMap<>();
+    candidates.forEach(
+        each -> ranks.put(each, countsByLeader.merge(each.leader(), 1, Integer::sum)));
+    return candidates.stream()
         .sorted(
-            Comparator.comparingLong(
-                segment -> roundTripNanos.getOrDefault(segment.route().leader(), Long.MAX_VALUE)))
-        .map(segment -> segment.span().start().successor())
+            Comparator.comparing((Candidate each) -> !each.isReachable()).thenComparing(ranks::get))
+        .limit(HEDGES.getLast().groupCount())
+        .map(Candidate::key)
         .toList();
+  }
+
+  private Candidate createCandidate(Layout.Segment segment) {
+    NodeId leader = segment.route().leader();
+    List<NodeId> voters = segment.route().descriptor().voters();
+    return new Candidate(
+        segment.span().start().successor(),
+        leader,
+        2 * voters.stream().filter(transport::isReachable).count() > voters.size(),
+        transport.isReachable(leader) ? transport.getRttNanos(leader) : Long.MAX_VALUE);
   }
 }

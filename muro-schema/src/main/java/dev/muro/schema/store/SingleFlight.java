@@ -10,19 +10,19 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Lets concurrent callers share one run of a blocking task, and its failure. Thread-safe. */
-final class SingleFlight {
+public final class SingleFlight {
   private final AtomicReference<@Nullable CompletableFuture<Boolean>> current =
       new AtomicReference<>();
 
   private final UnaryOperator<CompletableFuture<Boolean>> waitLimiter;
 
   /** {@code waitLimiter} applies a caller's own deadline to the run that it joins. */
-  SingleFlight(UnaryOperator<CompletableFuture<Boolean>> waitLimiter) {
+  public SingleFlight(UnaryOperator<CompletableFuture<Boolean>> waitLimiter) {
     this.waitLimiter = waitLimiter;
   }
 
   /** Runs {@code task}, or waits for the task that another thread is running. */
-  void runOrJoin(Runnable task) {
+  public void runOrJoin(Runnable task) {
     CompletableFuture<Boolean> own = new CompletableFuture<>();
     for (CompletableFuture<Boolean> running;
         (running = current.compareAndExchange(null, own)) != null; ) {

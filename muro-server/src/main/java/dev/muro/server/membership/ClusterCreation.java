@@ -58,7 +58,9 @@ public final class ClusterCreation {
    * them the voters of the initial groups. The others find the cluster when they start.
    */
   public Membership initializeCluster() throws IOException {
-    Replies<NodeDescription> nodes = MembershipProtocol.describeNodes(session);
+    Replies<NodeDescription> nodes =
+        session.callAllWithRetry(
+            session.listNodeNames(), MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT);
     for (NodeDescription node : nodes.responses().values()) {
       if (node.state() != DirectoryState.EMPTY) {
         throw new IOException(
@@ -80,10 +82,15 @@ public final class ClusterCreation {
     // Of two concurrent commands, only one gets past the first voter.
     Adoption adoption = new Adoption(membership, /* createsGroups= */ true);
     session.call(voters.iterator().next(), MembershipProtocol.ADOPT, adoption, WRITE_TIMEOUT);
-    // A node that misses this finds the cluster by itself.
+    // A node that misses its call finds the cluster by itself.
+    var _ = session.callAll(voters, MembershipProtocol.ADOPT, adoption, WRITE_TIMEOUT);
+    // Each node that creates the groups polls all voters until these have elected their leaders.
     var _ =
         session.callAll(
-            nodes.responses().keySet(), MembershipProtocol.ADOPT, adoption, WRITE_TIMEOUT);
+            nodes.responses().keySet().stream().filter(name -> !voters.contains(name)).toList(),
+            MembershipProtocol.ADOPT,
+            new Adoption(membership, /* createsGroups= */ false),
+            WRITE_TIMEOUT);
     return membership;
   }
 
@@ -264,7 +271,7 @@ public final class ClusterCreation {
 
   private Map<String, Origin> fetchOrigins(Set<String> nodeNames) throws IOException {
     return session
-        .callAll(nodeNames, MembershipProtocol.GET_ORIGIN, new NoContent(), READ_TIMEOUT)
+        .callAllWithRetry(nodeNames, MembershipProtocol.GET_ORIGIN, new NoContent(), READ_TIMEOUT)
         .requireAll("some nodes have stopped answering");
   }
 

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -32,6 +34,12 @@ final class ClusterDiscovery {
       new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
 
   private static final Duration RUNNING_INTERVAL = Duration.ofSeconds(3);
+
+  /**
+   * About this many nodes of a large cluster poll an unconnected peer in each interval. If all did,
+   * their handshakes would keep a slow or starting node from connecting.
+   */
+  private static final int POLLERS_PER_PEER = 8;
 
   private final NodeConfig config;
   private final NodeIdentity identity;
@@ -61,13 +69,28 @@ final class ClusterDiscovery {
               ? RUNNING_INTERVAL
               : WAITING_BACKOFF.computeDelay(pollCount, ThreadLocalRandom.current()));
       List<NodeAddress> addresses = listUnconnectedPeers();
-      if (!addresses.isEmpty() && !identity.isFrozen()) {
+      Membership membership = identity.findMembership();
+      OptionalInt index =
+          choosePeerIndex(
+              config.name(),
+              pollCount,
+              addresses.size(),
+              membership == null ? 0 : membership.listCurrentMembers().size());
+      if (index.isPresent() && !identity.isFrozen()) {
         client = Objects.requireNonNullElseGet(client, () -> new OperatorClient(config.password()));
-        submitPoll(
-            client,
-            addresses.get(Math.floorMod(pollCount + config.name().hashCode(), addresses.size())));
+        submitPoll(client, addresses.get(index.getAsInt()));
       }
     }
+  }
+
+  /** Returns the index of the unconnected peer that poll {@code pollCount} asks, if it asks one. */
+  static OptionalInt choosePeerIndex(
+      String nodeName, int pollCount, int unconnectedCount, int memberCount) {
+    int slotCount = Math.max(unconnectedCount, (memberCount - unconnectedCount) / POLLERS_PER_PEER);
+    // The hash codes of similar names are consecutive, so their nodes would poll at the same time.
+    int offset = new SplittableRandom(nodeName.hashCode()).nextInt(Math.max(1, slotCount));
+    int slot = Math.floorMod(pollCount + offset, Math.max(1, slotCount));
+    return slot < unconnectedCount ? OptionalInt.of(slot) : OptionalInt.empty();
   }
 
   private List<NodeAddress> listUnconnectedPeers() {

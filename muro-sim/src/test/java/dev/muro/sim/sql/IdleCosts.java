@@ -26,6 +26,7 @@ final class IdleCosts {
   private static final class NodeCosts {
     final Set<NodeId> destinations = new HashSet<>();
     long messageCount;
+    long receivedCount;
     long taskNanos;
     long maxTaskNanos;
   }
@@ -58,6 +59,7 @@ final class IdleCosts {
   private boolean countMessage(NodeId source, NodeId destination, Service service, Bytes message) {
     getCosts(source).destinations.add(destination);
     getCosts(source).messageCount++;
+    getCosts(destination).receivedCount++;
     messageCounts.merge(service, 1L, Long::sum);
     Link link = new Link(topology.getSiteOf(source), topology.getSiteOf(destination));
     if (!link.source().equals(link.destination())) {
@@ -72,6 +74,15 @@ final class IdleCosts {
 
   Set<NodeId> getDestinations(NodeId node) {
     return getCosts(node).destinations;
+  }
+
+  double getReceivedPerSecond(NodeId node) {
+    return getCosts(node).receivedCount / seconds;
+  }
+
+  double getMeanMessagesPerSecond() {
+    return nodes.values().stream().mapToLong(costs -> costs.messageCount).average().orElseThrow()
+        / seconds;
   }
 
   double getMaxLinkBytesPerSecond() {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In sites of three nodes, two derive their catalog leases from the reads of the first. */
 class SharedCatalogLeaseTest {
@@ -29,6 +30,17 @@ class SharedCatalogLeaseTest {
   @ParameterizedTest
   @MethodSource("dev.muro.sim.sql.SchemaSimulationTest#listSeeds")
   void callsUseEveryAcknowledgedDefinition(long seed) {
+    checkCalls(seed, Duration.ZERO);
+  }
+
+  /** The site's sources then hold their answers until their own reads have returned. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void callsUseEveryAcknowledgedDefinitionWhileTheSystemGroupIsSlow(long seed) {
+    checkCalls(seed, Duration.ofMillis(700));
+  }
+
+  private void checkCalls(long seed, Duration maxReadDelay) {
     SqlCluster cluster =
         new SqlCluster(seed, StagingLimits.DEFAULT, ClusterTopology.createUniform(SITE_COUNT, 3));
     Simulation simulation = cluster.getSimulation();
@@ -37,6 +49,16 @@ class SharedCatalogLeaseTest {
     }
     cluster.await(raiseFee(cluster));
     simulation.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.CATALOG);
+    if (maxReadDelay.isPositive()) {
+      List<NodeId> writerNodes = cluster.listSiteNodes(0);
+      simulation
+          .getNetwork()
+          .setMessageDelay(
+              (_, destination, service, _) ->
+                  service == Service.TXN && !writerNodes.contains(destination)
+                      ? Duration.ofNanos(cluster.getRandom().nextLong(maxReadDelay.toNanos()))
+                      : Duration.ZERO);
+    }
     for (int index = 0; index < 8; index++) {
       cluster.startClient(Duration.ofMillis(100), () -> checkFee(cluster));
     }

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class GroupCaller {
-  private static final long BACKOFF_STEP_NANOS = 4 * Timeouts.MILLISECOND;
-  private static final long MAX_BACKOFF_NANOS = 60 * Timeouts.MILLISECOND;
-
   /** A leader that is still acquiring its lease rejects for about one round trip. */
   private static final int LEADER_RETRY_COUNT = 5;
 
@@ -94,7 +91,7 @@ public final class GroupCaller {
       GroupId group, StatementDeadline deadline, BooleanSupplier isDone, Runnable onOverdue) {
     long startNanos = node.getMonotonicNanos();
     node.schedule(
-        MAX_BACKOFF_NANOS,
+        RetryPolicy.MAX_BACKOFF_NANOS,
         () -> {
           if (isDone.getAsBoolean()) {
             return;
@@ -500,8 +497,9 @@ public final class GroupCaller {
     }
 
     private void retryAfterBackoff() {
-      node.schedule(
-          Math.min(MAX_BACKOFF_NANOS, failureCount * BACKOFF_STEP_NANOS), this::endBackoff);
+      int callerCount =
+          request.group().equals(GroupDescriptor.SYSTEM_GROUP) ? node.listNodes().size() : 1;
+      node.schedule(RetryPolicy.computeBackoffNanos(failureCount, callerCount), this::endBackoff);
     }
 
     private void endBackoff() {

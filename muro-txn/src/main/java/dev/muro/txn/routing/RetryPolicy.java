@@ -11,6 +11,12 @@ final class RetryPolicy {
   /** The shortest timeout of a call. A planned leader change takes less. */
   static final long MIN_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
 
+  static final long MAX_BACKOFF_NANOS = 60 * Timeouts.MILLISECOND;
+  private static final long BACKOFF_STEP_NANOS = 4 * Timeouts.MILLISECOND;
+
+  /** The voters of a group without a leader get the retries of at most about this many nodes. */
+  private static final int MAX_EAGER_CALLER_COUNT = 128;
+
   /** The age at which a stalled statement starts no further attempt. */
   private static final long DEADLINE_NANOS = 4200 * Timeouts.MILLISECOND;
 
@@ -88,6 +94,12 @@ final class RetryPolicy {
   }
 
   private RetryPolicy() {}
+
+  /** Returns the delay of a retry at a group that {@code callerCount} nodes may call at once. */
+  static long computeBackoffNanos(int failureCount, int callerCount) {
+    return Math.min(MAX_BACKOFF_NANOS, failureCount * BACKOFF_STEP_NANOS)
+        * Math.max(1, callerCount / MAX_EAGER_CALLER_COUNT);
+  }
 
   /**
    * Returns the delay of a commit of {@code sizeBytes} that was held {@code heldCount} times

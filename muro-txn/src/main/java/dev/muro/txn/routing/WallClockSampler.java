@@ -5,6 +5,7 @@ import dev.muro.net.TrafficClass;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,9 @@ public final class WallClockSampler {
   /** Bounds a node's requests in a large cluster. An offset stays accurate for minutes. */
   private static final int MAX_SAMPLES_PER_ROUND = 12;
 
+  /** The median of many offsets depends little on their age, so many sources get fewer samples. */
+  private static final int MIN_SAMPLES_PER_ROUND = 3;
+
   private static final int TICKS_PER_ROUND = 6;
 
   /** A slower answer says too little about when the clock was read. */
@@ -21,6 +25,7 @@ public final class WallClockSampler {
 
   private final NodeServices node;
   private int nextNodeIndex;
+  private int nextUnsampledIndex;
   private long tickCount;
 
   public WallClockSampler(NodeServices node) {
@@ -33,17 +38,31 @@ public final class WallClockSampler {
     List<NodeId> nodes = node.getClockSources();
     Set<NodeId> dueNodes = new LinkedHashSet<>();
     // A round is spread over its ticks, since each request costs the loop a system call.
-    int roundSize = Math.min(nodes.size(), MAX_SAMPLES_PER_ROUND);
+    int roundSize =
+        Math.min(
+            nodes.size(),
+            Math.max(
+                MIN_SAMPLES_PER_ROUND,
+                MAX_SAMPLES_PER_ROUND * MAX_SAMPLES_PER_ROUND / nodes.size()));
     for (long slot = tickCount++ % TICKS_PER_ROUND; slot < roundSize; slot += TICKS_PER_ROUND) {
       dueNodes.add(nodes.get(nextNodeIndex % nodes.size()));
       nextNodeIndex = (nextNodeIndex + 1) % nodes.size();
     }
-    for (NodeId peer : nodes) {
+    dueNodes.addAll(selectUnsampledNodes(nodes));
+    dueNodes.forEach(this::sampleClock);
+  }
+
+  /** Bounded and in rotation, since in a slow cluster most answers are too late to count. */
+  private List<NodeId> selectUnsampledNodes(List<NodeId> nodes) {
+    List<NodeId> selected = new ArrayList<>();
+    for (int count = 0; count < nodes.size() && selected.size() < MAX_SAMPLES_PER_ROUND; count++) {
+      NodeId peer = nodes.get(nextUnsampledIndex % nodes.size());
+      nextUnsampledIndex = (nextUnsampledIndex + 1) % nodes.size();
       if (!node.getClock().hasWallTime(peer) && node.isReachable(peer)) {
-        dueNodes.add(peer);
+        selected.add(peer);
       }
     }
-    dueNodes.forEach(this::sampleClock);
+    return selected;
   }
 
   private void sampleClock(NodeId peer) {
