@@ -178,6 +178,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       } catch (SlowNodeException e) {
         LOG.info("restarting a query: {}", e.getMessage());
         slowRestartCount++;
+        service.getLoads().recordStall(e.getNode());
         excludedNodes.add(e.getNode());
       } catch (DataMovedException _) {
         moveRestartCount++;

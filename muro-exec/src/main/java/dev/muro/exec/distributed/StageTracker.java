@@ -60,7 +60,10 @@ final class StageTracker {
             : new ChunkBalancer(assignment, stage.getScanPlacement(), context);
     SplittableJoin join = graph.findJoin(stage.id());
     partitions =
-        join == null ? null : new PartitionBalancer(join, nodes.partitionOwners(), context);
+        join == null
+            ? null
+            : new PartitionBalancer(
+                join, nodes.partitionOwners(), graph.listAllNodes().size(), context);
     gate =
         graph.isRedoable(stage.id())
             ? new RunGate(graph.getChannel(stage.id()), query.getInbox(stage.id()), this::countRun)

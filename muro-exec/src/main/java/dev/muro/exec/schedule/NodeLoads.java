@@ -21,9 +21,13 @@ public final class NodeLoads {
 
   private static final long LIFETIME_NANOS = 60_000_000_000L;
 
+  /** A node that was too slow for one query would probably make the next ones restart too. */
+  private static final long STALL_MEMORY_NANOS = 30_000_000_000L;
+
   private record Measurement(double load, long timeNanos) {}
 
   private final Map<NodeId, Measurement> measurements = new ConcurrentHashMap<>();
+  private final Map<NodeId, Long> stallNanosByNode = new ConcurrentHashMap<>();
 
   /** Returns the {@code nodes} that are not busy. The least loaded one never is. */
   public static List<NodeId> removeBusyNodes(List<NodeId> nodes, ToDoubleFunction<NodeId> loads) {
@@ -39,11 +43,20 @@ public final class NodeLoads {
     measurements.put(node, new Measurement(load, System.nanoTime()));
   }
 
+  /** Makes {@code node} count as fully loaded for a while, whatever it reports. */
+  public void recordStall(NodeId node) {
+    stallNanosByNode.put(node, System.nanoTime());
+  }
+
   /**
    * Returns the load of {@code node} from 0 to 1; without a fresh report, at least {@code
    * defaultLoad}.
    */
   double getLoad(NodeId node, double defaultLoad) {
+    Long stallNanos = stallNanosByNode.get(node);
+    if (stallNanos != null && System.nanoTime() - stallNanos < STALL_MEMORY_NANOS) {
+      return 1;
+    }
     Measurement measurement = measurements.get(node);
     if (measurement == null) {
       return defaultLoad;

@@ -105,10 +105,11 @@ public final class PartitionBalancer {
   private final Set<NodeId> activeHelpers = new HashSet<>();
   private final StallDetector stalls;
 
-  public PartitionBalancer(SplittableJoin join, List<NodeId> owners, SchedulingContext context) {
+  public PartitionBalancer(
+      SplittableJoin join, List<NodeId> owners, int queryNodeCount, SchedulingContext context) {
     this.join = join;
     this.context = context;
-    stalls = new StallDetector(owners);
+    stalls = new StallDetector(owners, queryNodeCount);
     owners.forEach(owner -> partitions.put(owner, new Partition()));
   }
 
@@ -209,7 +210,8 @@ public final class PartitionBalancer {
     for (Map.Entry<NodeId, Partition> entry : partitions.entrySet()) {
       Partition partition = entry.getValue();
       // A heavy partition would be as heavy on any other node.
-      if (partition.laggingCount < MIN_RESTART_LAGGING_COUNT || isHeavy(partition)) {
+      if (partition.laggingCount < stalls.getWindowFactor() * MIN_RESTART_LAGGING_COUNT
+          || isHeavy(partition)) {
         continue;
       }
       double remainingRowCount =

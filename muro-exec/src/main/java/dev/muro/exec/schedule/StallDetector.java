@@ -27,14 +27,27 @@ final class StallDetector {
 
   private static final double STALL_RATIO = 3;
 
+  /** Among more nodes, one nearly always pauses for the minimum window, and reports are rarer. */
+  private static final int NODES_PER_WINDOW = 16;
+
+  private static final int MAX_WINDOW_FACTOR = 8;
+
   private record Sample(long elapsedNanos, Map<NodeId, Long> availableNanos) {}
 
   private final Map<NodeId, Long> availableNanos = new TreeMap<>();
   private final Deque<Sample> samples = new ArrayDeque<>();
+  private final int windowFactor;
   private @Nullable Sample windowStart;
 
-  StallDetector(Collection<NodeId> nodes) {
+  /** Watches {@code nodes}, in a query that runs on {@code queryNodeCount} nodes. */
+  StallDetector(Collection<NodeId> nodes, int queryNodeCount) {
+    windowFactor = Math.clamp(queryNodeCount / NODES_PER_WINDOW, 1, MAX_WINDOW_FACTOR);
     nodes.forEach(node -> availableNanos.put(node, 0L));
+  }
+
+  /** Returns how many times as long as in a small query a slowdown must last to be no pause. */
+  int getWindowFactor() {
+    return windowFactor;
   }
 
   /** Adds a time in which the tasks of {@code node} computed, or had nothing to compute. */
@@ -47,11 +60,12 @@ final class StallDetector {
    * Call it regularly.
    */
   List<NodeId> findStalledNodes(long elapsedNanos) {
-    if (elapsedNanos >= START_NANOS) {
+    if (elapsedNanos >= windowFactor * START_NANOS) {
       samples.add(new Sample(elapsedNanos, new TreeMap<>(availableNanos)));
     }
     long windowNanos =
-        Math.clamp(elapsedNanos / ELAPSED_TIME_DIVISOR, MIN_WINDOW_NANOS, MAX_WINDOW_NANOS);
+        Math.clamp(
+            elapsedNanos / ELAPSED_TIME_DIVISOR, windowFactor * MIN_WINDOW_NANOS, MAX_WINDOW_NANOS);
     while (!samples.isEmpty() && elapsedNanos - samples.element().elapsedNanos() >= windowNanos) {
       windowStart = samples.remove();
     }

@@ -13,7 +13,7 @@ class StallDetectorTest {
   private static final long TICK_NANOS = 40_000_000;
   private static final List<NodeId> NODES = ClusterTopology.createUniform(5, 1).getNodeIds();
 
-  private final StallDetector detector = new StallDetector(NODES);
+  private StallDetector detector = new StallDetector(NODES, NODES.size());
   private long elapsedNanos;
 
   @Test
@@ -34,6 +34,14 @@ class StallDetectorTest {
     assertThat(runTicks(250, 1, 1)).isEmpty();
     assertThat(runTicks(25, 0, 1)).isEmpty();
     assertThat(runTicks(25, 0, 1)).containsExactly(NODES.getFirst());
+  }
+
+  @Test
+  void aQueryOnManyNodesToleratesALongerPause() {
+    detector = new StallDetector(NODES, 82);
+    assertThat(runTicks(20, 1, 1)).isEmpty();
+    assertThat(runTicks(12, 0, 1)).isEmpty();
+    assertThat(runTicks(8, 0, 1)).containsExactly(NODES.getFirst());
   }
 
   /** Returns the nodes that were stalled at any tick. */
