@@ -118,6 +118,13 @@ public final class BenchOptions implements Cloneable {
       description = "In employer, the share of payments that must be declined. Default: 0.")
   public int overdraftPercent;
 
+  @Option(
+      names = "--regions",
+      paramLabel = "N",
+      description =
+          "Only the first N sites have a region, so that shift can use a site that joined after the load. Default: all.")
+  public @Nullable Integer regionCount;
+
   @Option(names = "--customers", description = "Number of customers.")
   public @Nullable Integer customerCount;
 
@@ -345,13 +352,15 @@ public final class BenchOptions implements Cloneable {
 
   TrafficPlan createTrafficPlan(ClusterFile cluster) {
     List<String> siteNames = cluster.sites().stream().map(ClusterFile.Site::name).toList();
+    BankParameters bank = createBankParameters(siteNames.size());
+    List<String> regionNames = siteNames.subList(0, bank.regionCount());
     if (scenario == Scenario.OUTAGE || scenario == Scenario.SHIFT || scenario == Scenario.SPIKES) {
       requireAtLeast("the site count of " + scenario, siteNames.size(), MIN_SITE_COUNT);
     }
     Duration duration = Duration.ofSeconds(getSeconds());
-    LoadSchedule schedule = LoadSchedule.create(scenario, siteNames.size(), seed, duration);
+    LoadSchedule schedule = LoadSchedule.create(scenario, regionNames.size(), seed, duration);
     if (hotSiteName != null) {
-      schedule = schedule.withHotSite(findSiteIndex("--hot-site", hotSiteName, siteNames));
+      schedule = schedule.withHotSite(findSiteIndex("--hot-site", hotSiteName, regionNames));
     }
     Integer hotRate =
         hotOperationsPerSecond == null && operationsPerSecond == null && scenario.hasPeak()
@@ -359,7 +368,7 @@ public final class BenchOptions implements Cloneable {
             : hotOperationsPerSecond;
     if (hotRate != null) {
       requireAtLeast("--hot-rate", hotRate, 1);
-      requireAtLeast("the site count for --hot-rate", siteNames.size(), 2);
+      requireAtLeast("the site count for --hot-rate", regionNames.size(), 2);
       schedule = schedule.withHotRate((double) hotRate / getOperationsPerSecond());
     }
     List<Integer> guestSites =
@@ -369,6 +378,7 @@ public final class BenchOptions implements Cloneable {
     return new TrafficPlan(
         scenario,
         schedule,
+        siteNames.size(),
         duration,
         getOperationsPerSecond(),
         peakUpdateRate,
@@ -377,8 +387,7 @@ public final class BenchOptions implements Cloneable {
         transferKeys,
         transferForm,
         readForm,
-        Objects.requireNonNullElse(
-            postingDocumentBytes, createBankParameters(siteNames.size()).documentBytes()),
+        Objects.requireNonNullElse(postingDocumentBytes, bank.documentBytes()),
         createSurge(schedule, duration),
         new TrafficPlan.Payroll(paysHomeRegion, overdraftPercent / 100.0),
         hasClientFaults,
@@ -427,10 +436,15 @@ public final class BenchOptions implements Cloneable {
   }
 
   public BankParameters createBankParameters(int siteCount) {
+    if (regionCount != null && (regionCount < 1 || regionCount > siteCount)) {
+      throw new IllegalArgumentException(
+          "--regions is %d but must be between 1 and the site count %d"
+              .formatted(regionCount, siteCount));
+    }
     return new BankParameters(
         seed,
         idLayout,
-        siteCount,
+        Objects.requireNonNullElse(regionCount, siteCount),
         Objects.requireNonNullElse(customerCount, profile.customerCount),
         Objects.requireNonNullElse(accountCount, profile.accountCount),
         Objects.requireNonNullElse(historyRowCount, profile.historyRowCount),

@@ -75,7 +75,7 @@ final class RecordMerger {
   }
 
   private Measurement mergeMeasurements() {
-    ConvergenceDetector convergence = new ConvergenceDetector(setup.plan().listClientSites());
+    ConvergenceDetector convergence = new ConvergenceDetector(setup.plan().listHomeSites());
     convergence.setStart(-SiteGenerator.getMeasurementDelay(setup).toNanos());
     MeasurementCollector collector = new MeasurementCollector(setup, 0);
     for (SiteRecord record : records) {

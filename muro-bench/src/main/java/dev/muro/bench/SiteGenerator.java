@@ -102,12 +102,9 @@ final class SiteGenerator {
   }
 
   private static LoadShare createLoadShare(RunSetup setup, int siteIndex, SiteBarrier barrier) {
-    if (setup.options().loadsAtHeadOffice) {
-      return new LoadShare(
-          siteIndex,
-          0,
-          siteIndex == 0 ? setup.plan().schedule().siteCount() : 0,
-          barrier::awaitStep);
+    int regionCount = setup.plan().schedule().siteCount();
+    if (setup.options().loadsAtHeadOffice || siteIndex >= regionCount) {
+      return new LoadShare(siteIndex, 0, siteIndex == 0 ? regionCount : 0, barrier::awaitStep);
     }
     return new LoadShare(siteIndex, siteIndex, siteIndex + 1, barrier::awaitStep);
   }

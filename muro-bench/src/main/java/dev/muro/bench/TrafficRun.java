@@ -77,7 +77,7 @@ final class TrafficRun implements AutoCloseable {
     options = setup.options();
     context = setup.context();
     plan = setup.plan();
-    convergence = new ConvergenceDetector(plan.listClientSites());
+    convergence = new ConvergenceDetector(plan.listHomeSites());
     headOffice =
         new HeadOffice(
             context,
@@ -141,7 +141,7 @@ final class TrafficRun implements AutoCloseable {
           elapsedSeconds,
           "%d of %d sites local"
               .formatted(
-                  convergence.countLocalSites(elapsedSeconds), plan.listClientSites().size()));
+                  convergence.countLocalSites(elapsedSeconds), plan.listHomeSites().size()));
     }
     return convergence.summarize(elapsedSeconds);
   }

@@ -70,6 +70,20 @@ class BenchOptionsTest {
         .containsExactly(0L, 90_000L - 20_400, 90_000L - 20_400, 0L);
   }
 
+  @Test
+  void sitesBeyondTheRegionsHaveOnlyGuests() {
+    TrafficPlan plan = createPlan("shift", "--regions=2", "--shift-site=r02");
+
+    assertThat(plan.listClientSites()).containsExactly(0, 1, 2);
+    assertThat(plan.listHomeSites()).containsExactly(0, 1);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createPlan("shift", "--regions=2", "--hot-site=r02"))
+        .withMessage("--hot-site is r02 but must be one of [hq, r01]");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createPlan("shift", "--regions=4"))
+        .withMessage("--regions is 4 but must be between 1 and the site count 3");
+  }
+
   private static TrafficPlan createPlan(String... arguments) {
     List<ClusterFile.Site> sites =
         Stream.of("hq", "r01", "r02")

@@ -11,6 +11,9 @@ final class Arrivals {
   /** Short, so that the backlog from before the layout converged does not outlast the warm-up. */
   private static final Duration WARM_UP_OPERATION_TIMEOUT = Duration.ofSeconds(2);
 
+  /** In {@code shift}, a site has no arrivals before or after the shift. */
+  private static final long MAX_LOOKAHEAD_NANOS = Duration.ofMillis(100).toNanos();
+
   record Request(OperationGenerator.Draw draw, long intendedNanos, boolean measured) {
     long getTimeoutNanos() {
       return (measured ? OPERATION_TIMEOUT : WARM_UP_OPERATION_TIMEOUT).toNanos();
@@ -54,13 +57,18 @@ final class Arrivals {
     return startNanos == null ? -1 : intendedNanos - startNanos;
   }
 
-  /** Draws the arrivals of all sites after {@code previousNanos} until one is this process's. */
+  /**
+   * Draws the arrivals of all sites after {@code previousNanos} until one is this process's. If none
+   * is within {@link #MAX_LOOKAHEAD_NANOS}, returns another process's, which the caller skips.
+   */
   Request drawRequest(long previousNanos) {
     for (long nanos = previousNanos; ; ) {
       nanos += (long) (random.nextExponential() * 1e9 / workload.getRate(getElapsedNanos(nanos)));
       long elapsedNanos = getElapsedNanos(nanos);
       OperationGenerator.Draw draw = workload.drawOperation(elapsedNanos);
-      if (plan.hasClientsAt(draw.clientSite()) || plan.hasStandbyClientsOf(draw.clientSite())) {
+      if (plan.hasClientsAt(draw.clientSite())
+          || plan.hasStandbyClientsOf(draw.clientSite())
+          || nanos - previousNanos > MAX_LOOKAHEAD_NANOS) {
         return new Request(draw, nanos, elapsedNanos >= 0);
       }
     }

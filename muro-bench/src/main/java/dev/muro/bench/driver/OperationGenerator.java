@@ -88,7 +88,7 @@ final class OperationGenerator {
     int siteCount = cluster.sites().size();
     rttNanos = new long[siteCount][siteCount];
     commitNanos = new long[siteCount];
-    for (int site = 0; site < siteCount; site++) {
+    for (int site = 0; site < bank.getParameters().regionCount(); site++) {
       int firstAccount = bank.getFirstAccountOfRegion(site);
       int retailCount =
           bank.getFirstAccountOfRegion(site + 1)
@@ -118,11 +118,11 @@ final class OperationGenerator {
   }
 
   private void computeBaselines() {
-    for (int region = 0; region < regions.size(); region++) {
-      int site = findServingSite(region);
-      commitNanos[region] = cluster.getNearestRttMillis(site, failedSiteIndex) * 1_000_000L;
-      for (int other = 0; other < regions.size(); other++) {
-        rttNanos[region][other] = cluster.getRttMillis(site, findServingSite(other)) * 1_000_000L;
+    for (int origin = 0; origin < commitNanos.length; origin++) {
+      int site = findServingSite(origin);
+      commitNanos[origin] = cluster.getNearestRttMillis(site, failedSiteIndex) * 1_000_000L;
+      for (int other = 0; other < commitNanos.length; other++) {
+        rttNanos[origin][other] = cluster.getRttMillis(site, findServingSite(other)) * 1_000_000L;
       }
     }
   }

@@ -221,7 +221,7 @@ public final class TellerDriver implements AutoCloseable {
     }
     if (plan.hasStandbyClientsOf(request.draw().clientSite())) {
       handover.addRequest(request);
-    } else if (!isHandedOver(request)) {
+    } else if (plan.hasClientsAt(request.draw().clientSite()) && !isHandedOver(request)) {
       queueRequest(request);
     }
     return 0;
@@ -338,7 +338,7 @@ public final class TellerDriver implements AutoCloseable {
           long next = Math.max(last + 1, now);
           return site == null
               ? next
-              : next + Math.floorMod(site - next, plan.schedule().siteCount());
+              : next + Math.floorMod(site - next, plan.siteCount());
         });
   }
 }

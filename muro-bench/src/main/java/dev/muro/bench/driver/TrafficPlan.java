@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The traffic of one run.
  *
+ * @param siteCount the sites of the cluster; those that {@code schedule} lacks have no region
  * @param tellerRate the teller mix's operations per second, over all sites
  * @param peakUpdateRate the updates per second that {@code reference} and {@code employer} add
  * @param guestSites where the hot region is served in {@code shift} (the first) and {@code spikes}
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record TrafficPlan(
     Scenario scenario,
     LoadSchedule schedule,
+    int siteCount,
     Duration duration,
     double tellerRate,
     double peakUpdateRate,
@@ -53,7 +55,12 @@ public record TrafficPlan(
   }
 
   public List<Integer> listClientSites() {
-    return IntStream.range(0, schedule.siteCount()).filter(this::hasClientsAt).boxed().toList();
+    return IntStream.range(0, siteCount).filter(this::hasClientsAt).boxed().toList();
+  }
+
+  /** Returns those of {@link #listClientSites} that have a region, and so traffic in the warm-up. */
+  public List<Integer> listHomeSites() {
+    return listClientSites().stream().filter(site -> site < schedule.siteCount()).toList();
   }
 
   /** Orders the other sites so that those least likely to hold a copy of the region come first. */
