@@ -140,8 +140,7 @@ final class TrafficRun implements AutoCloseable {
           "warm-up",
           elapsedSeconds,
           "%d of %d sites local"
-              .formatted(
-                  convergence.countLocalSites(elapsedSeconds), plan.listHomeSites().size()));
+              .formatted(convergence.countLocalSites(elapsedSeconds), plan.listHomeSites().size()));
     }
     return convergence.summarize(elapsedSeconds);
   }

@@ -58,8 +58,8 @@ final class Arrivals {
   }
 
   /**
-   * Draws the arrivals of all sites after {@code previousNanos} until one is this process's. If none
-   * is within {@link #MAX_LOOKAHEAD_NANOS}, returns another process's, which the caller skips.
+   * Draws the arrivals of all sites after {@code previousNanos} until one is this process's. If
+   * none is within {@link #MAX_LOOKAHEAD_NANOS}, returns another process's, which the caller skips.
    */
   Request drawRequest(long previousNanos) {
     for (long nanos = previousNanos; ; ) {

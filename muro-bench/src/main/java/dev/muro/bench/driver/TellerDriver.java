@@ -336,9 +336,7 @@ public final class TellerDriver implements AutoCloseable {
         System.currentTimeMillis() * 1_000,
         (last, now) -> {
           long next = Math.max(last + 1, now);
-          return site == null
-              ? next
-              : next + Math.floorMod(site - next, plan.siteCount());
+          return site == null ? next : next + Math.floorMod(site - next, plan.siteCount());
         });
   }
 }

@@ -58,7 +58,9 @@ public record TrafficPlan(
     return IntStream.range(0, siteCount).filter(this::hasClientsAt).boxed().toList();
   }
 
-  /** Returns those of {@link #listClientSites} that have a region, and so traffic in the warm-up. */
+  /**
+   * Returns those of {@link #listClientSites} that have a region, and so traffic in the warm-up.
+   */
   public List<Integer> listHomeSites() {
     return listClientSites().stream().filter(site -> site < schedule.siteCount()).toList();
   }

@@ -52,7 +52,10 @@ class ArrivalsTest {
                         new ClusterFile.Site(
                             name, List.of(new ClusterFile.Node(name, "host", 0, 0, null, null))))
                 .toList(),
-            names.stream().limit(GUEST_SITE).map(name -> new ClusterFile.Link(name, "r03", 25, 1_000)).toList(),
+            names.stream()
+                .limit(GUEST_SITE)
+                .map(name -> new ClusterFile.Link(name, "r03", 25, 1_000))
+                .toList(),
             "",
             "",
             "");
