@@ -1,5 +1,6 @@
 package dev.muro.storage.cache;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -37,6 +38,8 @@ public record TailShape(
   public static final int MAX_ROW_COUNT = Byte.MAX_VALUE;
 
   private static final int SUFFIX_OFFSET = StoreKeys.PARTITION_PREFIX_LENGTH;
+  private static final AtomicReferenceArray<@Nullable List<Source>> RECENT_SOURCES =
+      new AtomicReferenceArray<>(64);
   private static final Bytes NULL_VALUE = RowCodec.encodeValue(null);
 
   /**
@@ -59,13 +62,24 @@ public record TailShape(
 
   /** Rejects a shape whose tails could not be maintained. */
   public TailShape {
-    sources = List.copyOf(sources);
     sortColumns = List.copyOf(sortColumns);
     if (sources.isEmpty() || parentDepth < 1 || rowCount < 1 || rowCount > MAX_ROW_COUNT) {
       throw new IllegalArgumentException(
           "invalid tail: sources=%s, parentDepth=%d, rowCount=%d"
               .formatted(sources, parentDepth, rowCount));
     }
+    sources = internSources(sources);
+  }
+
+  /** Each read compares its shape with a cache's, which is quick for the same list. */
+  private static List<Source> internSources(List<Source> sources) {
+    int index = Math.floorMod(sources.getFirst().keySpaceId(), RECENT_SOURCES.length());
+    List<Source> recent = RECENT_SOURCES.get(index);
+    if (recent == null || !recent.equals(sources)) {
+      recent = List.copyOf(sources);
+      RECENT_SOURCES.set(index, recent);
+    }
+    return recent;
   }
 
   public TailShape withRowCount(int count) {
@@ -91,6 +105,17 @@ public record TailShape(
       }
     }
     return ids;
+  }
+
+  /** Returns whether {@code keySpaceId} holds its rows or their index. */
+  public boolean usesKeySpace(int keySpaceId) {
+    for (Source source : sources) {
+      if (source.keySpaceId() == keySpaceId
+          || (source.indexKeySpaceId() == keySpaceId && keySpaceId != NO_INDEX)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the store keys that decide the tails of the parents in {@code parentKeys}. */

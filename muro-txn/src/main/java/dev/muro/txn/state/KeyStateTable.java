@@ -1,5 +1,6 @@
 package dev.muro.txn.state;
 
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.PrefixHashes;
 import dev.muro.txn.protocol.KeyRange;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is a hash table of the keys, and of their prefixes of the lengths that recent spans of the
  * same key space had in common. So a key or a span costs one lookup, and a removal none, whatever
- * the backlog.
+ * the backlog. The {@link ParentKeys} of a tail cost one lookup too, of a prefix without its key
+ * space.
  *
  * <p>Another thread finds every writer that was added before its call and is not yet removed: a
  * removed node keeps its link to the older ones, and a rebuild leaves the previous buckets intact.
@@ -30,6 +32,10 @@ public final class KeyStateTable {
   private static final int LENGTH_MASK_COUNT = 256;
   private static final byte KEY_KIND = 0;
   private static final byte PREFIX_KIND = 1;
+  private static final byte PARENT_KIND = 2;
+
+  /** The index of the mask for the lengths of parents, which applies to all key spaces. */
+  private static final int PARENT_MASK_INDEX = LENGTH_MASK_COUNT;
 
   /** Beyond this many lengths of one key space, a span uses a shorter prefix if one is indexed. */
   private static final int MAX_LENGTH_COUNT = 6;
@@ -76,6 +82,23 @@ public final class KeyStateTable {
         }
       }
       return false;
+    }
+
+    private boolean overlapsParent(ParentKeys parent) {
+      if (!write.spans().isEmpty()) {
+        return parent.listRanges().stream().anyMatch(this::overlapsRange);
+      }
+      for (Bytes key : write.keys()) {
+        if (parent.containsKey(key)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** The timestamp of a write of spans is unknown. */
+    private boolean mayWriteUpTo(long maxTimestamp) {
+      return write.timestamp() <= maxTimestamp || !write.spans().isEmpty();
     }
 
     /** Returns false only if it has no key in {@code range}, which overlaps a span. Thread-safe. */
@@ -143,7 +166,7 @@ public final class KeyStateTable {
     }
   }
 
-  private static final long[] NO_LENGTHS = new long[LENGTH_MASK_COUNT];
+  private static final long[] NO_LENGTHS = new long[PARENT_MASK_INDEX + 1];
 
   private volatile Buckets buckets = new Buckets(MIN_HASH_BUCKET_COUNT, NO_LENGTHS);
   private volatile long removalCount;
@@ -258,8 +281,35 @@ public final class KeyStateTable {
     CandidateIterator candidates = openCandidates(current, range, computeSharedLength(range));
     while (candidates.hasNext()) {
       Writer writer = candidates.next();
-      if ((writer.write.timestamp() <= maxTimestamp || !writer.write.spans().isEmpty())
-          && writer.overlapsRange(range)) {
+      if (writer.mayWriteUpTo(maxTimestamp) && writer.overlapsRange(range)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** As {@link #hasWriteUpTo(KeyRange, long)}, for all ranges of {@code parent}. Thread-safe. */
+  public boolean hasWriteUpTo(ParentKeys parent, long maxTimestamp) {
+    Buckets current = buckets;
+    if (current.heads.getAcquire(ALL_BUCKET) == null) {
+      return false;
+    }
+    int length = current.chooseLength(PARENT_MASK_INDEX, parent.computePrefixLength());
+    if (length == 0) {
+      requestedPrefix = PARENT_MASK_INDEX * Long.SIZE + parent.computePrefixLength();
+      return hasWriteInBucket(current, ALL_BUCKET, 0, parent, maxTimestamp);
+    }
+    long hash = hashParent(parent.prefix(), length);
+    return hasWriteInBucket(current, current.getBucket(hash), hash, parent, maxTimestamp)
+        || hasWriteInBucket(current, SPAN_BUCKET, 0, parent, maxTimestamp);
+  }
+
+  private static boolean hasWriteInBucket(
+      Buckets current, int bucket, long hash, ParentKeys parent, long maxTimestamp) {
+    for (Node node = current.heads.getAcquire(bucket); node != null; node = node.getOlder()) {
+      if (node.hash == hash
+          && node.owner.mayWriteUpTo(maxTimestamp)
+          && node.owner.overlapsParent(parent)) {
         return true;
       }
     }
@@ -304,6 +354,12 @@ public final class KeyStateTable {
         int length = Long.numberOfTrailingZeros(lengths);
         if (length <= key.length()) {
           linkHash(target, writer, PrefixHashes.computeHash(PREFIX_KIND, key.unwrap(), length));
+        }
+      }
+      for (lengths = target.lengthMasks[PARENT_MASK_INDEX]; lengths != 0; lengths &= lengths - 1) {
+        int length = Long.numberOfTrailingZeros(lengths);
+        if (length <= key.length()) {
+          linkHash(target, writer, hashParent(key, length));
         }
       }
     }
@@ -356,6 +412,10 @@ public final class KeyStateTable {
 
   private static long hashKey(Bytes key) {
     return PrefixHashes.computeHash(KEY_KIND, key.unwrap(), key.length());
+  }
+
+  private static long hashParent(Bytes key, int length) {
+    return PrefixHashes.computeHash(PARENT_KIND, key.unwrap(), KEY_SPACE_LENGTH, length);
   }
 
   private static @Nullable Node skipToHash(@Nullable Node first, long hash) {

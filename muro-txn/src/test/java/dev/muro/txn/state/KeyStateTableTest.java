@@ -1,5 +1,8 @@
 package dev.muro.txn.state;
 
+import dev.muro.txn.protocol.ParentKeys;
+import dev.muro.storage.cache.TailShape;
+import dev.muro.common.BytesReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -60,6 +63,42 @@ final class KeyStateTableTest {
         }
       }
     }
+  }
+
+  @Test
+  void probeOfAParentMatchesThoseOfItsRanges() {
+    int foundCount = 0;
+    for (int step = 0; step < 80_000; step++) {
+      changeTable(step / 2000, step % 2 == 0 ? 3 : 72);
+      Bytes key =
+          pending.isEmpty() || pending.getLast().getPendingWrite().keys().isEmpty()
+              ? generateKey(4)
+              : pending.getLast().getPendingWrite().keys().getFirst();
+      List<TailShape.Source> sources =
+          Stream.generate(() -> new TailShape.Source(generateKeySpaceId(), generateKeySpaceId()))
+              .limit(1 + random.nextInt(2))
+              .toList();
+      ParentKeys parent =
+          new ParentKeys(
+              new TailShape(sources, 1, List.of(), false, 1, 0),
+              key.slice(0, 4 + random.nextInt(key.length() - 3)));
+      long maxTimestamp = random.nextInt(MAX_TIMESTAMP);
+
+      boolean isFound = table.hasWriteUpTo(parent, maxTimestamp);
+      assertThat(isFound)
+          .as("%s in step %s", parent, step)
+          .isEqualTo(
+              parent.listRanges().stream()
+                  .flatMap(range -> listWriters(range).stream())
+                  .map(Writer::getPendingWrite)
+                  .anyMatch(write -> write.timestamp() <= maxTimestamp || !write.spans().isEmpty()));
+      foundCount += isFound ? 1 : 0;
+    }
+    assertThat(foundCount).isBetween(8000, 72_000);
+  }
+
+  private int generateKeySpaceId() {
+    return new BytesReader(generateKey(1)).readInt();
   }
 
   @Test

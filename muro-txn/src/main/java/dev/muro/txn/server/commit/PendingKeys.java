@@ -1,5 +1,6 @@
 package dev.muro.txn.server.commit;
 
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Invariants;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch;
@@ -48,7 +49,12 @@ public final class PendingKeys {
     return table.hasWriteUpTo(range, Math.max(timestamp, votedTimestamp));
   }
 
-  /** Like {@link #blocksRead} for writes at any timestamp. */
+  /** As {@link #blocksRead(KeyRange, long)}, for the read of a tail. */
+  public boolean blocksRead(ParentKeys parent, long timestamp) {
+    return table.hasWriteUpTo(parent, Math.max(timestamp, votedTimestamp));
+  }
+
+  /** Like {@link #blocksRead(KeyRange, long)} for writes at any timestamp. */
   public boolean overlapsRange(KeyRange range) {
     return blocksRead(range, Long.MAX_VALUE);
   }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
@@ -115,16 +116,11 @@ public final class DirectRead {
     if (shape == null || terms == null) {
       return false;
     }
-    List<Span> spans = scan.listSpans();
-    List<KeyRange> ranges = new ArrayList<>(spans.size());
-    for (Span span : spans) {
-      ranges.add(KeyRange.ofSpan(span));
-      if (scanned.permit().getPendingKeys().blocksRead(ranges.getLast(), timestamp)) {
-        return false;
-      }
-    }
-    return scanned.permit().coversTail(terms, shape, spans)
-        && terms.fences().findRejection(ranges, schemaVersion) == null;
+    ParentKeys parent = new ParentKeys(shape, scan.span().start());
+    return !scanned.permit().getPendingKeys().blocksRead(parent, timestamp)
+        && scanned.permit().coversTail(terms, parent)
+        && (schemaVersion >= terms.fences().getHighestVersion()
+            || terms.fences().findRejection(parent.listRanges(), schemaVersion) == null);
   }
 
   /** Reads {@code blockingStore}, or if that is null, what each permit allows without blocking. */

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
@@ -86,13 +87,11 @@ public final class DirectReadPermit {
     return mirroredRows == null ? permits.getLocalReader() : mirroredRows;
   }
 
-  /**
-   * Returns whether {@code present} covers {@code parentSpans}, the keys of a tail. Thread-safe.
-   */
-  boolean coversTail(Terms present, TailShape shape, List<Span> parentSpans) {
+  /** Returns whether {@code present} covers all keys of {@code parent}. Thread-safe. */
+  boolean coversTail(Terms present, ParentKeys parent) {
     OwnedParents owned = lastOwnedParents;
-    if (owned == null || !owned.coversTail(present, shape, parentSpans.getFirst())) {
-      owned = OwnedParents.find(present, shape, parentSpans);
+    if (owned == null || !owned.coversTail(present, parent)) {
+      owned = OwnedParents.find(present, parent);
       lastOwnedParents = owned;
     }
     return owned != null;

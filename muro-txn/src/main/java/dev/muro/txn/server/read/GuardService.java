@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Span;
 import dev.muro.common.resource.Event;
 import dev.muro.net.TrafficClass;
@@ -129,20 +130,20 @@ public final class GuardService implements ReadGuards {
       }
       owner = owner == null ? owners.computeIfAbsent(block, Owner::new) : owner;
       guard = guard == null ? new GuardTable.Guard(owner, span.permit().getGuards()) : guard;
-      addRanges(read, span, guard.ranges);
+      addKeys(read, span, guard);
     }
     return guard == null || span == null ? Outcome.GRANTED : placeGuard(guard, span);
   }
 
   /** No tail is served unless one permit covers all its keys. */
-  private static void addRanges(
-      ReadRequest read, DirectReads.PermittedSpan span, List<KeyRange> ranges) {
-    ranges.add(KeyRange.ofRead(read));
+  private static void addKeys(
+      ReadRequest read, DirectReads.PermittedSpan span, GuardTable.Guard guard) {
+    guard.ranges.add(KeyRange.ofRead(read));
     DirectReadPermit.Terms terms = span.findTerms();
     if (read instanceof ReadRequest.Scan scan && scan.tail() != null && terms != null) {
-      List<Span> spans = scan.listSpans();
-      if (span.permit().coversTail(terms, scan.tail(), spans)) {
-        spans.forEach(each -> ranges.add(KeyRange.ofSpan(each)));
+      ParentKeys parent = new ParentKeys(scan.tail(), scan.span().start());
+      if (span.permit().coversTail(terms, parent)) {
+        guard.parents.add(parent);
       }
     }
   }

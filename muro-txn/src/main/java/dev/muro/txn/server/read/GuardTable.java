@@ -1,5 +1,8 @@
 package dev.muro.txn.server.read;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.PrefixHashes;
 import dev.muro.txn.protocol.KeyRange;
@@ -48,7 +51,8 @@ public final class GuardTable {
     final GuardService.Owner owner;
     final GuardTable table;
     final List<KeyRange> ranges = new ArrayList<>(2);
-    private final List<Integer> bucketIndexes = new ArrayList<>(1);
+    final List<ParentKeys> parents = new ArrayList<>(0);
+    private final IntList bucketIndexes = new IntArrayList(2);
 
     /**
      * A bit for the hash of each prefix, which spares most colliding keys the ranges' comparison.
@@ -58,6 +62,34 @@ public final class GuardTable {
     Guard(GuardService.Owner owner, GuardTable table) {
       this.owner = owner;
       this.table = table;
+    }
+
+    private boolean containsKey(Bytes key) {
+      for (KeyRange range : ranges) {
+        if (range.containsKey(key)) {
+          return true;
+        }
+      }
+      for (ParentKeys parent : parents) {
+        if (parent.containsKey(key)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean overlapsWrites(List<Write> writes) {
+      if (isLarge(writes)) {
+        return SortedWrites.overlapsAny(writes, ranges)
+            || parents.stream()
+                .anyMatch(parent -> SortedWrites.overlapsAny(writes, parent.listRanges()));
+      }
+      for (Write write : writes) {
+        if (containsKey(write.key())) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -95,44 +127,59 @@ public final class GuardTable {
   /** Adds {@code guard} and returns true, unless one of its keys is being written. */
   boolean tryAddGuard(Guard guard) {
     for (KeyRange range : guard.ranges) {
-      int length = range.computePrefixLength();
-      if ((prefixLengths.get() >>> length & 1) == 0) {
-        prefixLengths.accumulateAndGet(1L << length, (mask, bit) -> mask | bit);
-      }
-      long hash = computePrefixHash(range.start(), length);
-      guard.hashBits |= toHashBit(hash);
-      Integer index = toBucketIndex(hash);
-      if (!guard.bucketIndexes.contains(index)) {
-        guard.bucketIndexes.add(index);
-      }
+      addPrefix(guard, range.start(), range.computePrefixLength());
+    }
+    for (ParentKeys parent : guard.parents) {
+      addPrefix(guard, parent.prefix(), parent.computePrefixLength());
     }
     guardCount.incrementAndGet();
-    for (int index : guard.bucketIndexes) {
-      buckets.updateAndGet(index, guards -> appendGuard(guards, guard));
+    for (int position = 0; position < guard.bucketIndexes.size(); position++) {
+      buckets.updateAndGet(
+          guard.bucketIndexes.getInt(position), guards -> appendGuard(guards, guard));
     }
-    boolean isWritten = isWritten(guard.ranges);
+    boolean isWritten = isWritten(guard);
     if (isWritten) {
       removeGuard(guard);
     }
     return !isWritten;
   }
 
+  private void addPrefix(Guard guard, Bytes key, int length) {
+    if ((prefixLengths.get() >>> length & 1) == 0) {
+      prefixLengths.accumulateAndGet(1L << length, (mask, bit) -> mask | bit);
+    }
+    long hash = computePrefixHash(key, length);
+    guard.hashBits |= toHashBit(hash);
+    if (!guard.bucketIndexes.contains(toBucketIndex(hash))) {
+      guard.bucketIndexes.add(toBucketIndex(hash));
+    }
+  }
+
   /** The order matters: a write moves from the waiting to the admitted to the pending ones. */
-  private boolean isWritten(List<KeyRange> ranges) {
+  private boolean isWritten(Guard guard) {
     for (WaitingCommit waiting : waitingCommits.values()) {
-      if (SortedWrites.overlapsAny(waiting.writes(), ranges)) {
+      if (guard.overlapsWrites(waiting.writes())) {
         return true;
       }
     }
-    if (SortedWrites.overlapsAny(admittedWrites, ranges)) {
+    if (guard.overlapsWrites(admittedWrites)) {
       return true;
     }
-    for (KeyRange range : ranges) {
+    for (KeyRange range : guard.ranges) {
       if (pendingKeys.overlapsRange(range)) {
         return true;
       }
     }
+    for (ParentKeys parent : guard.parents) {
+      if (pendingKeys.blocksRead(parent, Long.MAX_VALUE)) {
+        return true;
+      }
+    }
     return false;
+  }
+
+  private static boolean isLarge(List<Write> writes) {
+    return writes instanceof PackedWrites || writes.size() > MAX_HASHED_WRITE_COUNT;
   }
 
   /** Returns whether a guard that was just added may stay. */
@@ -143,8 +190,9 @@ public final class GuardTable {
   }
 
   void removeGuard(Guard guard) {
-    for (int index : guard.bucketIndexes) {
-      buckets.updateAndGet(index, guards -> omitGuard(guards, guard));
+    for (int position = 0; position < guard.bucketIndexes.size(); position++) {
+      buckets.updateAndGet(
+          guard.bucketIndexes.getInt(position), guards -> omitGuard(guards, guard));
     }
     guardCount.decrementAndGet();
   }
@@ -156,9 +204,13 @@ public final class GuardTable {
   }
 
   private static Guard @Nullable [] omitGuard(Guard @Nullable [] guards, Guard removed) {
-    return guards == null || guards.length == 1
-        ? null
-        : Arrays.stream(guards).filter(guard -> !guard.equals(removed)).toArray(Guard[]::new);
+    if (guards == null || guards.length == 1) {
+      return null;
+    }
+    int index = Arrays.asList(guards).indexOf(removed);
+    Guard[] result = Arrays.copyOf(guards, guards.length - 1);
+    System.arraycopy(guards, index + 1, result, index, result.length - index);
+    return result;
   }
 
   private static long computePrefixHash(Bytes key, int prefixLength) {
@@ -226,7 +278,7 @@ public final class GuardTable {
   public void runWhenUnguarded(List<Bytes> keys, Runnable action) {
     List<CompletableFuture<Void>> releases = new ArrayList<>(0);
     for (GuardService.Owner owner :
-        selectOwners(range -> keys.isEmpty() || keys.stream().anyMatch(range::containsKey))) {
+        selectOwners(guard -> keys.isEmpty() || keys.stream().anyMatch(guard::containsKey))) {
       CompletableFuture<Void> release = new CompletableFuture<>();
       owner.requestRelease(() -> release.complete(null));
       releases.add(release);
@@ -237,14 +289,14 @@ public final class GuardTable {
   }
 
   private Set<GuardService.Owner> findOwners(List<Write> writes) {
-    if (writes instanceof PackedWrites || writes.size() > MAX_HASHED_WRITE_COUNT) {
-      return selectOwners(range -> !SortedWrites.selectRange(writes, range).isEmpty());
+    if (isLarge(writes)) {
+      return selectOwners(guard -> guard.overlapsWrites(writes));
     }
     Set<GuardService.Owner> owners = new LinkedHashSet<>();
     long usedLengths = prefixLengths.get();
     for (Write write : writes) {
       Bytes key = write.key();
-      Predicate<KeyRange> containsKey = range -> range.containsKey(key);
+      Predicate<Guard> containsKey = guard -> guard.containsKey(key);
       for (long lengths = usedLengths; lengths != 0; lengths &= lengths - 1) {
         int length = Long.numberOfTrailingZeros(lengths);
         if (length <= key.length()) {
@@ -256,7 +308,7 @@ public final class GuardTable {
     return owners;
   }
 
-  private Set<GuardService.Owner> selectOwners(Predicate<KeyRange> filter) {
+  private Set<GuardService.Owner> selectOwners(Predicate<Guard> filter) {
     Set<GuardService.Owner> owners = new LinkedHashSet<>();
     for (int index = 0; index < BUCKET_COUNT && guardCount.get() > 0; index++) {
       collectOwners(index, /* hashBits= */ -1, filter, owners);
@@ -265,17 +317,11 @@ public final class GuardTable {
   }
 
   private void collectOwners(
-      int bucketIndex, long hashBits, Predicate<KeyRange> filter, Set<GuardService.Owner> owners) {
+      int bucketIndex, long hashBits, Predicate<Guard> filter, Set<GuardService.Owner> owners) {
     Guard[] guards = buckets.get(bucketIndex);
     for (int index = 0; guards != null && index < guards.length; index++) {
-      if ((guards[index].hashBits & hashBits) == 0) {
-        continue;
-      }
-      for (KeyRange range : guards[index].ranges) {
-        if (filter.test(range)) {
-          owners.add(guards[index].owner);
-          break;
-        }
+      if ((guards[index].hashBits & hashBits) != 0 && filter.test(guards[index])) {
+        owners.add(guards[index].owner);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -16,16 +17,12 @@ record OwnedParents(long epoch, List<TailShape.Source> sources, Span suffixes) {
   /** No suffix starts with this byte. */
   private static final Bytes SUFFIX_END = Bytes.of(0xff);
 
-  /**
-   * Returns the owned suffixes around one parent, or null if the group lacks some of its keys.
-   *
-   * @param parentSpans that parent's keys in each key space of {@code shape}
-   */
-  static @Nullable OwnedParents find(
-      DirectReadPermit.Terms terms, TailShape shape, List<Span> parentSpans) {
+  /** Returns the owned suffixes around {@code keys}, or null if the group lacks some of them. */
+  static @Nullable OwnedParents find(DirectReadPermit.Terms terms, ParentKeys keys) {
+    TailShape shape = keys.shape();
     Bytes start = Bytes.EMPTY;
     Bytes end = SUFFIX_END;
-    for (Span parent : parentSpans) {
+    for (Span parent : shape.listParentSpans(keys.prefix())) {
       Span owned = SpanSets.findContaining(terms.descriptor().spans(), parent.start());
       if (owned == null || !owned.contains(parent)) {
         return null;
@@ -37,13 +34,11 @@ record OwnedParents(long epoch, List<TailShape.Source> sources, Span suffixes) {
     return new OwnedParents(terms.epoch(), shape.sources(), new Span(start, end));
   }
 
-  /**
-   * Returns whether it covers the tail {@code shape} of the parent with the keys {@code parent}.
-   */
-  boolean coversTail(DirectReadPermit.Terms terms, TailShape shape, Span parent) {
+  /** Returns whether it covers all keys of {@code parent}. */
+  boolean coversTail(DirectReadPermit.Terms terms, ParentKeys parent) {
     return epoch == terms.epoch()
-        && sources.equals(shape.sources())
-        && suffixes.contains(Span.ofPrefix(getSuffix(parent.start())));
+        && sources.equals(parent.shape().sources())
+        && suffixes.contains(Span.ofPrefix(getSuffix(parent.prefix())));
   }
 
   private static Bytes getSuffix(Bytes key) {
