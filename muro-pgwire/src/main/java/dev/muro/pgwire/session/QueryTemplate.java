@@ -138,7 +138,12 @@ final class QueryTemplate {
 
   /** Returns whether no statement with a varying literal can have parameters. */
   boolean isUseless() {
-    return members.stream().allMatch(member -> member.isRejected);
+    for (Member member : members) {
+      if (!member.isRejected) {
+        return false;
+      }
+    }
+    return true;
   }
 
   List<ParsedStatement> listStatements() {

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.sql.parser.ShapeFinder;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.SessionMemory;
@@ -28,6 +29,7 @@ public final class StatementCache {
   private static final long MAX_GENERATION_PLAN_BYTES = 32 << 20;
 
   private final Engine engine;
+  private final ShapeFinder shapes = new ShapeFinder();
 
   /** The entry of a text, or with a {@code template} that of the key of a shape. */
   private record Entry(List<ParsedStatement> statements, @Nullable QueryTemplate template) {}
@@ -65,7 +67,7 @@ public final class StatementCache {
     if (entry != null) {
       return entry.statements();
     }
-    QueryShape shape = mayUseTemplate ? QueryShape.find(sql) : null;
+    QueryShape shape = mayUseTemplate ? shapes.findShape(sql) : null;
     Entry shapeEntry = shape == null ? null : findEntry(shape.key());
     QueryTemplate template = shapeEntry == null ? null : shapeEntry.template();
     boolean isMatched = shape != null && template != null && template.matches(shape);

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key equal for strings that differ only in the values of those literals
  * @param statements the text of each statement
+ * @param statementStarts the offset of each statement in the query string
  */
-public record QueryShape(String key, List<Literal> literals, List<String> statements) {
+public record QueryShape(String key, List<Literal> literals, List<String> statements, List<Integer> statementStarts) {
   private static final LongNames NO_LONG_NAMES = new LongNames(Catalog.EMPTY);
   private static final Set<String> DATA_KEYWORDS =
       Set.of("select", "insert", "update", "delete", "with", "call");
@@ -42,6 +43,7 @@ public record QueryShape(String key, List<Literal> literals, List<String> statem
     StringBuilder key = new StringBuilder(sql.length());
     List<Literal> literals = new ArrayList<>();
     List<String> statements = new ArrayList<>(1);
+    List<Integer> starts = new ArrayList<>(1);
     int copiedEnd = 0;
     for (int first = 0, end = 0; first < tokens.size(); first = ++end) {
       while (tokens.get(end).kind() != Kind.END && !tokens.get(end).is(";")) {
@@ -53,11 +55,8 @@ public record QueryShape(String key, List<Literal> literals, List<String> statem
       Token keyword = tokens.get(first);
       if (end > first && isAmong(keyword, DATA_KEYWORDS)) {
         for (Literal literal : findLiterals(tokens.subList(first, end + 1), statements.size())) {
-          // No query string contains a NUL.
-          key.append(sql, copiedEnd, keyword.start() + literal.start())
-              .append('\0')
-              .append(literal.type().kind().ordinal())
-              .append('\0');
+          appendPlaceholder(
+              key.append(sql, copiedEnd, keyword.start() + literal.start()), literal.type());
           copiedEnd = keyword.start() + literal.end();
           literals.add(literal);
         }
@@ -66,11 +65,17 @@ public record QueryShape(String key, List<Literal> literals, List<String> statem
       }
       if (end > first) {
         statements.add(sql.substring(keyword.start(), tokens.get(end - 1).end()));
+        starts.add(keyword.start());
       }
     }
     return literals.isEmpty()
         ? null
-        : new QueryShape(key.append(sql, copiedEnd, sql.length()).toString(), literals, statements);
+        : new QueryShape(key.append(sql, copiedEnd, sql.length()).toString(), literals, statements, starts);
+  }
+
+  /** No query string contains a NUL. */
+  static void appendPlaceholder(StringBuilder key, SqlType type) {
+    key.append('\0').append(type.kind().ordinal()).append('\0');
   }
 
   /** Returns a statement with {@code $1} and so on for {@code replaced}, some of its literals. */
