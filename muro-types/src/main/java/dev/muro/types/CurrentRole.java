@@ -45,7 +45,7 @@ public record CurrentRole(int id, String name) {
   /** Returns the identifier of {@code current_user}. */
   public static int getId(EvaluationContext context) {
     CurrentRole definer = context.findAttachment(CurrentRole.class);
-    return definer == null ? parseId(context.getSettings(), SessionValues.ROLE_ID) : definer.id();
+    return definer == null ? ParsedSettings.getRoleId(context.getSettings()) : definer.id();
   }
 
   public static int parseId(Map<String, String> settings, String key) {

@@ -3,6 +3,7 @@ package dev.muro.catalog.access;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.CurrentRole;
+import dev.muro.types.ParsedSettings;
 import dev.muro.types.SessionValues;
 import java.util.Map;
 import java.util.Objects;
@@ -29,9 +30,9 @@ public final class ProvisionalLogin {
    * not call {@code authorizer}.
    */
   public static void checkSession(Map<String, String> settings, Authorizer authorizer) {
-    String digest = settings.getOrDefault(SessionValues.PROVISIONAL_LOGIN, "");
-    if (!digest.isEmpty()
-        && !digest.equals(
+    if (ParsedSettings.hasProvisionalLogin(settings)
+        && !Objects.equals(
+            settings.get(SessionValues.PROVISIONAL_LOGIN),
             computeDigest(
                 AccessControl.of(authorizer.awaitPrivilegeCatalog()),
                 CurrentRole.getLogin(settings).id()))) {

@@ -76,9 +76,25 @@ public final class DataRowWriter implements RowSink {
     TypeKind kind = findBinaryKind();
     if (kind != null && kind.isInteger()) {
       appendFixedWidth(value, kind.getLengthBytes());
-    } else {
+    } else if (kind != null || !tryAppendDecimal(value, 0)) {
       appendEncoded(value);
     }
+  }
+
+  private boolean tryAppendDecimal(long unscaledValue, int scale) {
+    TypeKind kind = findBinaryKind();
+    if (columnIndex == columns.size()
+        || (kind != null && kind != TypeKind.NUMERIC)
+        || !DecimalWriter.acceptsNumber(unscaledValue, scale)) {
+      return false;
+    }
+    if (kind == null) {
+      DecimalWriter.writeText(buffer, unscaledValue, scale);
+    } else {
+      DecimalWriter.writeBinary(buffer, unscaledValue, scale);
+    }
+    columnIndex++;
+    return true;
   }
 
   private void appendFixedWidth(long value, int byteCount) {
@@ -88,7 +104,9 @@ public final class DataRowWriter implements RowSink {
 
   @Override
   public void appendNumeric(long unscaledValue, int scale) {
-    appendEncoded(BigDecimal.valueOf(unscaledValue, scale));
+    if (!tryAppendDecimal(unscaledValue, scale)) {
+      appendEncoded(BigDecimal.valueOf(unscaledValue, scale));
+    }
   }
 
   @Override

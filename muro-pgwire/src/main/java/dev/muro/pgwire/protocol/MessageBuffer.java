@@ -59,6 +59,17 @@ final class MessageBuffer {
     return this;
   }
 
+  /** Appends the last {@code digitCount} decimal digits of {@code value}, which is not negative. */
+  MessageBuffer putDigits(long value, int digitCount) {
+    reserveSpace(digitCount);
+    long rest = value;
+    for (int index = digitCount - 1; index >= 0; index--, rest /= 10) {
+      bytes[position + index] = (byte) ('0' + rest % 10);
+    }
+    position += digitCount;
+    return this;
+  }
+
   MessageBuffer putBytes(byte[] value) {
     return putBytes(value, 0, value.length);
   }

@@ -29,6 +29,8 @@ final class Batch {
   /** The index of the running step. */
   private int position;
 
+  private boolean holdsLocks;
+
   Batch(MessageReader reader) {
     this.reader = reader;
   }
@@ -48,6 +50,7 @@ final class Batch {
   }
 
   void setHoldsLocks(boolean holdsLocks) {
+    this.holdsLocks = holdsLocks;
     reader.setHoldsLocks(holdsLocks);
   }
 
@@ -55,9 +58,14 @@ final class Batch {
     return reader.takeRefusal();
   }
 
-  /** Cancels the session if its client has disconnected since it sent this batch. */
+  /**
+   * Cancels the session if its client has disconnected since it sent this batch. A transaction that
+   * has only run plain queries is not worth that system call.
+   */
   void pollDisconnect() {
-    reader.pollDisconnect();
+    if (holdsLocks) {
+      reader.pollDisconnect();
+    }
   }
 
   void clear() {

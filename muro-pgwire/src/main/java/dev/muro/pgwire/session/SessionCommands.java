@@ -280,7 +280,11 @@ final class SessionCommands {
 
   /** Returns the settings for {@code current_setting}, with the transaction's access mode. */
   Map<String, String> getVariables() {
-    Map<String, String> values = transactions.getState().settings().getValues();
+    SessionState state = transactions.getState();
+    Map<String, String> values = state.settings().getValues();
+    if (state.settings().hasDefaultModes() && !state.readOnly() && !state.isDeferrable()) {
+      return values;
+    }
     for (String mode : TRANSACTION_MODES) {
       String value = getVariable(mode);
       if (!value.equals(values.get(mode))) {

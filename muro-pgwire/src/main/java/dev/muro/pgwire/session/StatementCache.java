@@ -1,11 +1,11 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.sql.parser.ShapeFinder;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.QueryShape;
+import dev.muro.sql.parser.ShapeFinder;
 import dev.muro.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Map;

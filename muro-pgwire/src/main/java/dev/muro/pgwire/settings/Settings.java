@@ -7,6 +7,7 @@ import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.SessionPriority;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.types.CurrentRole;
+import dev.muro.types.ParsedSettings;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
 import dev.muro.types.function.UnsupportedBuiltIns;
@@ -58,9 +59,10 @@ public final class Settings {
   private final boolean isDefaultReadOnly;
   private final boolean isDefaultDeferrable;
   private final boolean confirmsReads;
+  private final boolean hasDefaultModes;
 
   private Settings(Map<String, String> values) {
-    this.values = Map.copyOf(values);
+    this.values = new ParsedSettings(values);
     this.searchPath = SearchPath.parse(getValue(SearchPath.SETTING_NAME), values);
     this.timeZone = SettingValues.parseTimeZone(TIME_ZONE, getValue(TIME_ZONE)).normalized();
     this.confirmsReads = getValue(CONFIRM_READS).equals("on");
@@ -70,6 +72,14 @@ public final class Settings {
     this.idleInTransactionTimeoutMillis = getMillis(IDLE_IN_TRANSACTION_TIMEOUT);
     this.isDefaultReadOnly = getValue(DEFAULT_READ_ONLY).equals("on");
     this.isDefaultDeferrable = getValue(DEFAULT_DEFERRABLE).equals("on");
+    this.hasDefaultModes =
+        "off".equals(values.get(TRANSACTION_READ_ONLY))
+            && "off".equals(values.get(TRANSACTION_DEFERRABLE));
+  }
+
+  /** Returns whether the values describe a transaction that is not read-only or deferrable. */
+  public boolean hasDefaultModes() {
+    return hasDefaultModes;
   }
 
   /** Returns the defaults, with {@code overrides} that are not validated and may add parameters. */

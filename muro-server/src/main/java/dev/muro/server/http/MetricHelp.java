@@ -22,6 +22,10 @@ final class MetricHelp implements MeterFilter {
     return registry;
   }
 
+  static String getText(String meterName) {
+    return TEXTS.getProperty(meterName, "");
+  }
+
   @Override
   public Meter.Id map(Meter.Id id) {
     String text = TEXTS.getProperty(id.getName());

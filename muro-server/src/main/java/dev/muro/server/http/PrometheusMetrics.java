@@ -18,34 +18,21 @@ import dev.muro.storage.rocks.RocksStore;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
-import io.micrometer.core.instrument.config.MeterFilter;
-import io.micrometer.core.instrument.distribution.CountAtBucket;
-import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
-import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
 public final class PrometheusMetrics implements Metrics, AutoCloseable {
-  private static final double[] BUCKET_BOUNDS_NANOS =
-      DurationHistogram.BOUNDS_NANOS.stream().mapToDouble(Double::doubleValue).toArray();
-
   /** Their series start at 0, since Prometheus sees no increase in a series' first value. */
   private static final List<SqlState> ALERTED_ERRORS =
       List.of(
@@ -56,31 +43,10 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
 
   private final PrometheusMeterRegistry registry = MetricHelp.createRegistry();
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
-  private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
-
-  /** For the percentiles of the console. Prometheus would store a series for each bucket. */
-  private final Map<Timing, AtomicLongArray> fineCounts =
-      new EnumMap<>(
-          Map.of(
-              Timing.READ_STATEMENT, new AtomicLongArray(DurationHistogram.FINE_BUCKET_COUNT),
-              Timing.COMMIT, new AtomicLongArray(DurationHistogram.FINE_BUCKET_COUNT)));
-
+  private final Map<Timing, DurationCounts> durations = new EnumMap<>(Timing.class);
   private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
 
   public PrometheusMetrics() {
-    registry
-        .config()
-        .meterFilter(
-            new MeterFilter() {
-              @Override
-              public DistributionStatisticConfig configure(
-                  Meter.Id id, DistributionStatisticConfig config) {
-                return DistributionStatisticConfig.builder()
-                    .serviceLevelObjectives(BUCKET_BOUNDS_NANOS)
-                    .build()
-                    .merge(config);
-              }
-            });
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
@@ -92,7 +58,11 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
         .register(registry);
     collectorMetrics.bindTo(registry);
     for (Timing timing : Timing.values()) {
-      timers.put(timing, registry.timer(formatName(timing)));
+      DurationCounts counts =
+          new DurationCounts(
+              formatName(timing), timing == Timing.READ_STATEMENT || timing == Timing.COMMIT);
+      durations.put(timing, counts);
+      registry.getPrometheusRegistry().register(counts);
     }
     for (Event event : Event.values()) {
       counters.put(event, registry.counter(formatName(event)));
@@ -102,11 +72,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
 
   @Override
   public void recordDuration(Timing timing, long nanos) {
-    requireNonNull(timers.get(timing)).record(nanos, TimeUnit.NANOSECONDS);
-    AtomicLongArray fine = fineCounts.get(timing);
-    if (fine != null) {
-      fine.incrementAndGet(DurationHistogram.findFineIndex(nanos));
-    }
+    requireNonNull(durations.get(timing)).recordDuration(nanos);
   }
 
   @Override
@@ -136,22 +102,12 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
 
   @Override
   public DurationHistogram readHistogram(Timing timing) {
-    HistogramSnapshot snapshot = requireNonNull(timers.get(timing)).takeSnapshot();
-    List<Long> counts = new ArrayList<>();
-    long cumulativeCount = 0;
-    for (CountAtBucket bucket : snapshot.histogramCounts()) {
-      counts.add((long) bucket.count() - cumulativeCount);
-      cumulativeCount = (long) bucket.count();
-    }
-    counts.add(Math.max(0, snapshot.count() - cumulativeCount));
-    AtomicLongArray fine = fineCounts.getOrDefault(timing, new AtomicLongArray(0));
-    return new DurationHistogram(
-        counts, IntStream.range(0, fine.length()).mapToObj(fine::get).toList());
+    return requireNonNull(durations.get(timing)).readHistogram();
   }
 
   /** Returns the number of durations that were recorded for {@code timing}. */
   public long getCount(Timing timing) {
-    return requireNonNull(timers.get(timing)).count();
+    return readHistogram(timing).sumCounts();
   }
 
   /** Publishes the state of {@code controls}. */

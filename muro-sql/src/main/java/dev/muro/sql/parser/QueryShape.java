@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param statements the text of each statement
  * @param statementStarts the offset of each statement in the query string
  */
-public record QueryShape(String key, List<Literal> literals, List<String> statements, List<Integer> statementStarts) {
+public record QueryShape(
+    String key, List<Literal> literals, List<String> statements, List<Integer> statementStarts) {
   private static final LongNames NO_LONG_NAMES = new LongNames(Catalog.EMPTY);
   private static final Set<String> DATA_KEYWORDS =
       Set.of("select", "insert", "update", "delete", "with", "call");
@@ -70,7 +71,8 @@ public record QueryShape(String key, List<Literal> literals, List<String> statem
     }
     return literals.isEmpty()
         ? null
-        : new QueryShape(key.append(sql, copiedEnd, sql.length()).toString(), literals, statements, starts);
+        : new QueryShape(
+            key.append(sql, copiedEnd, sql.length()).toString(), literals, statements, starts);
   }
 
   /** No query string contains a NUL. */

@@ -109,8 +109,9 @@ public final class ShapeFinder {
 
   /**
    * Returns the end of the plain literal at {@code start}, or {@link #NO_MATCH}. That is a string
-   * without a prefix or a doubled quote, or digits with an optional sign and fraction. It must begin
-   * with a quote, a sign or a digit as {@code first} does, so that the previous token is the same.
+   * without a prefix or a doubled quote, or digits with an optional sign and fraction. It must
+   * begin with a quote, a sign or a digit as {@code first} does, so that the previous token is the
+   * same.
    */
   private static int skipLiteral(String sql, int start, char first) {
     boolean hasPrefix = first == '\'' || first == '-';
@@ -135,7 +136,9 @@ public final class ShapeFinder {
   }
 
   private static String readValue(String sql, int start, int end) {
-    return sql.charAt(start) == '\'' ? sql.substring(start + 1, end - 1) : sql.substring(start, end);
+    return sql.charAt(start) == '\''
+        ? sql.substring(start + 1, end - 1)
+        : sql.substring(start, end);
   }
 
   /** It only selects the sample, and so may mistake a comment or an identifier for a literal. */

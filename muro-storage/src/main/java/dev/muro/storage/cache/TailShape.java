@@ -1,6 +1,5 @@
 package dev.muro.storage.cache;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.muro.txn.protocol;
 
-import dev.muro.common.BytesReader;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.storage.cache.TailShape;
 import java.util.Arrays;
 import java.util.List;

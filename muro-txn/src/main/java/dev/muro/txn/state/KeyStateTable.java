@@ -1,10 +1,10 @@
 package dev.muro.txn.state;
 
-import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.PrefixHashes;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
+import dev.muro.txn.protocol.ParentKeys;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;

@@ -1,14 +1,14 @@
 package dev.muro.txn.state;
 
-import dev.muro.txn.protocol.ParentKeys;
-import dev.muro.storage.cache.TailShape;
-import dev.muro.common.BytesReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.Span;
+import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch.PendingWrite;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.txn.state.KeyStateTable.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +91,8 @@ final class KeyStateTableTest {
               parent.listRanges().stream()
                   .flatMap(range -> listWriters(range).stream())
                   .map(Writer::getPendingWrite)
-                  .anyMatch(write -> write.timestamp() <= maxTimestamp || !write.spans().isEmpty()));
+                  .anyMatch(
+                      write -> write.timestamp() <= maxTimestamp || !write.spans().isEmpty()));
       foundCount += isFound ? 1 : 0;
     }
     assertThat(foundCount).isBetween(8000, 72_000);

@@ -1,9 +1,9 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Invariants;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.MirrorBatch;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.txn.state.KeyStateTable;
 import java.util.HashMap;
 import java.util.Map;

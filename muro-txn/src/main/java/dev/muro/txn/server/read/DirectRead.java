@@ -1,9 +1,7 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
-import dev.muro.common.Span;
 import dev.muro.common.resource.Event;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
@@ -13,6 +11,7 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.server.mirror.Mirror;
 import dev.muro.types.IndexValues;

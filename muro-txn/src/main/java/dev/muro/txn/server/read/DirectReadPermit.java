@@ -1,15 +1,12 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.protocol.ParentKeys;
-import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
-import dev.muro.storage.cache.TailShape;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.commit.PendingKeys;
 import dev.muro.txn.server.mirror.Mirror;
 import dev.muro.txn.state.SchemaFences;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

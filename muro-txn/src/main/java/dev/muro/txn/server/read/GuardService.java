@@ -1,11 +1,10 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.protocol.ParentKeys;
-import dev.muro.common.Span;
 import dev.muro.common.resource.Event;
 import dev.muro.net.TrafficClass;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;

@@ -1,18 +1,18 @@
 package dev.muro.txn.server.read;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.PrefixHashes;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.commit.PendingKeys;
 import dev.muro.txn.state.SortedWrites;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

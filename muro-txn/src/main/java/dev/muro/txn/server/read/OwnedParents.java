@@ -1,11 +1,11 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.protocol.ParentKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.storage.cache.TailShape;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.ParentKeys;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
