@@ -16,6 +16,7 @@ sealed interface AllocatorMessage {
   /**
    * A group as its {@code leader} sees it.
    *
+   * @param bytesByKeySpace empty if those of an earlier report still hold
    * @param sizeSamples null if those of an earlier report still hold
    */
   record LedGroup(
@@ -24,7 +25,20 @@ sealed interface AllocatorMessage {
       NodeId leader,
       long sizeBytes,
       Map<Integer, Long> bytesByKeySpace,
-      @Nullable List<SizeSample> sizeSamples) {}
+      @Nullable List<SizeSample> sizeSamples) {
+    /** Returns this report with what it omits from the {@code previous} one of its group. */
+    LedGroup completeFrom(LedGroup previous) {
+      return sizeSamples != null
+          ? this
+          : new LedGroup(
+              groupId,
+              generation,
+              leader,
+              sizeBytes,
+              bytesByKeySpace.isEmpty() ? previous.bytesByKeySpace : bytesByKeySpace,
+              previous.sizeSamples);
+    }
+  }
 
   /** From every node to its site's agent. It also shows that the node is alive. */
   record NodeReport(

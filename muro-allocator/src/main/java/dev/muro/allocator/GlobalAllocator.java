@@ -19,7 +19,6 @@ import dev.muro.allocator.search.LayoutProposal;
 import dev.muro.allocator.search.MoveLatency;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SearchMemory;
-import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.SampleWindow;
@@ -40,10 +39,12 @@ import dev.muro.cost.CostModel;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -71,6 +72,11 @@ final class GlobalAllocator {
   private static final int GROUPS_PER_IDLE_TICK = 16;
 
   private static final int MAX_IDLE_ROUND_TICKS = 30;
+
+  /**
+   * Long rounds are spaced so that they take this fraction of the time, or half after a failure.
+   */
+  private static final double MAX_SEARCH_FRACTION = 0.1;
 
   /** The search's memory is stored after each decision, and otherwise this often. */
   private static final int MEMORY_SAVE_ROUNDS = 15;
@@ -111,7 +117,7 @@ final class GlobalAllocator {
   private final DesignLoop design;
   private final SampleWindow window = new SampleWindow();
   private final Map<GroupId, LedGroup> reportedGroups = new HashMap<>();
-  private final Map<GroupId, List<SizeSample>> sizeSamples = new HashMap<>();
+
   private final Map<NodeId, Double> lastReportSeconds = new HashMap<>();
   private final Map<NodeId, NodeResources> resources = new HashMap<>();
   private final HintMissFilter hintMisses = new HintMissFilter();
@@ -137,6 +143,9 @@ final class GlobalAllocator {
   private boolean searching;
 
   private int ticksSinceRound;
+
+  /** The duration of the last round. */
+  private double roundSeconds;
 
   /** Whether the last round met no move and no suspect node, and decided nothing. */
   private boolean wasRoundIdle;
@@ -193,10 +202,7 @@ final class GlobalAllocator {
     resources.putAll(report.liveNodes());
     report.liveNodes().keySet().forEach(node -> lastReportSeconds.put(node, nowSeconds));
     for (LedGroup group : report.groups()) {
-      reportedGroups.put(group.groupId(), group);
-      if (group.sizeSamples() != null) {
-        sizeSamples.put(group.groupId(), group.sizeSamples());
-      }
+      reportedGroups.merge(group.groupId(), group, (previous, next) -> next.completeFrom(previous));
     }
     AllocationSearch loadedSearch = search;
     if (hasRateChanged
@@ -238,7 +244,14 @@ final class GlobalAllocator {
     if (!lastSuspectNodes.equals(suspectNodes)) {
       lastFailoverTick = tickCount + FAILOVER_TICKS;
     }
-    boolean due = ticksSinceRound >= computeRoundTicks() || tickCount <= lastFailoverTick;
+    boolean due =
+        tickCount <= lastFailoverTick
+            ? ticksSinceRound >= 2 * roundSeconds
+            : ticksSinceRound
+                >= Math.max(
+                    computeRoundTicks(),
+                    Math.min(
+                        roundSeconds / MAX_SEARCH_FRACTION, AllocationSearch.MAX_ELAPSED_SECONDS));
     if (due && !searching && executor.isReady()) {
       lastSuspectNodes = suspectNodes;
       ticksSinceRound = 0;
@@ -283,7 +296,8 @@ final class GlobalAllocator {
         List<Decision> decisions,
         SearchMemory memory,
         Map<GroupId, Double> realizedGains,
-        Map<Decision, MoveLatency> latencies) {}
+        Map<Decision, MoveLatency> latencies,
+        double seconds) {}
     double nowSeconds = getNowSeconds();
     List<MoveExecutor.FinishedMove> finishedMoves = executor.drainMovesToEvaluate();
     Map<GroupId, Assignment> previous = new TreeMap<>();
@@ -301,15 +315,19 @@ final class GlobalAllocator {
                         .isSaturated()
                     ? WorkClass.REBALANCE
                     : WorkClass.BACKGROUND,
-                () ->
-                    new Result(
-                        loadedSearch.decide(cluster, workload, nowSeconds),
-                        loadedSearch.saveMemory(),
-                        AllocationSearch.computeRealizedGains(cluster, workload, previous),
-                        loadedSearch.getMoveLatencies()))
+                () -> {
+                  double searchStartSeconds = getNowSeconds();
+                  return new Result(
+                      loadedSearch.decide(cluster, workload, nowSeconds),
+                      loadedSearch.saveMemory(),
+                      AllocationSearch.computeRealizedGains(cluster, workload, previous),
+                      loadedSearch.getMoveLatencies(),
+                      getNowSeconds() - searchStartSeconds);
+                })
             .whenComplete(
                 (result, failure) -> {
                   searching = false;
+                  roundSeconds = failure == null ? result.seconds() : 0;
                   cpuCurves = loadedSearch.getCpuCurves();
                   followsSpikes = loadedSearch.isFollowingSpikes();
                   wasRoundIdle =
@@ -372,13 +390,10 @@ final class GlobalAllocator {
             policy.constraints(),
             design.listExpectedRewriteSpans(),
             listUncommittedPlacements());
-    policy
-        .maxCommitSeconds()
-        .forEach(
-            (name, seconds) ->
-                catalog
-                    .findTable(name)
-                    .ifPresent(table -> families.limitCommits(table.listKeySpaces(), seconds)));
+    families.applyTables(
+        catalog,
+        policy.maxCommitSeconds(),
+        Instant.EPOCH.plusNanos(environment.clock().getWallNanos()));
     return Optional.of(
         new ClusterState(
             topology.getSnapshot(),
@@ -529,7 +544,7 @@ final class GlobalAllocator {
     List<GroupState> groups = new ArrayList<>();
     Layout layout = dependencies.directory().getLayout();
     reportedGroups.keySet().removeIf(id -> layout.findGroup(id) == null);
-    sizeSamples.keySet().retainAll(reportedGroups.keySet());
+
     for (GroupRoute route : layout.getRoutes()) {
       GroupDescriptor descriptor = route.descriptor();
       LedGroup report = reportedGroups.get(descriptor.groupId());
@@ -546,7 +561,7 @@ final class GlobalAllocator {
                 Assignment.of(route),
                 report.sizeBytes(),
                 report.bytesByKeySpace(),
-                sizeSamples.getOrDefault(descriptor.groupId(), List.of())));
+                Objects.requireNonNullElse(report.sizeSamples(), List.of())));
       }
     }
     return groups;

@@ -6,20 +6,24 @@ import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.WorkloadSampler;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
 import dev.muro.replica.GroupStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the groups that this node leads, with their fragments' sizes. Confined to the loop. */
 final class LedGroupReporter {
@@ -28,6 +32,9 @@ final class LedGroupReporter {
 
   /** A group that has grown by this factor is estimated, and its keys are sampled, again. */
   private static final double GROWTH_FACTOR = 1.2;
+
+  /** Unchanged samples are sent again after this many refreshes, since a report can be lost. */
+  private static final int RESEND_INTERVAL_REFRESHES = 10;
 
   private static final int MIN_SIZE_SAMPLE_COUNT = 64;
 
@@ -53,7 +60,10 @@ final class LedGroupReporter {
     private long reportIndex;
     private long groupBytes;
     private boolean isRunning;
-    private boolean isReported;
+    private boolean areSizesReported;
+
+    /** The refreshes since the samples have changed, or the allocator has moved. */
+    private int sampleAge;
 
     Estimate(List<Span> spans) {
       this.spans = spans;
@@ -65,6 +75,7 @@ final class LedGroupReporter {
   private final AllocatorDependencies dependencies;
   private Map<GroupId, Estimate> estimates = Map.of();
   private long reportIndex;
+  private @Nullable NodeId lastAllocator;
 
   LedGroupReporter(NodeId self, ClusterTopology topology, AllocatorDependencies dependencies) {
     this.topology = topology;
@@ -74,6 +85,21 @@ final class LedGroupReporter {
 
   List<AllocatorMessage.LedGroup> listLedGroups() {
     reportIndex++;
+    GroupRoute systemGroup =
+        dependencies.directory().getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP);
+    NodeId allocator = systemGroup == null ? null : systemGroup.leader();
+    if (!Objects.equals(allocator, lastAllocator)) {
+      lastAllocator = allocator;
+      // The next refresh repeats the samples, in case that allocator has not started yet.
+      estimates
+          .values()
+          .forEach(
+              estimate -> {
+                estimate.sampleAge = 0;
+                estimate.areSizesReported = false;
+              });
+    }
+    boolean omitsUnchanged = topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS);
     Map<GroupId, Estimate> refreshed = new HashMap<>();
     List<AllocatorMessage.LedGroup> groups = new ArrayList<>();
     for (GroupStatus status : dependencies.admin().getLedGroups()) {
@@ -90,9 +116,14 @@ final class LedGroupReporter {
               group.generation(),
               self,
               Math.max(status.sizeBytes(), estimate.sizes.sumBytes()),
-              estimate.sizes.bytesByKeySpace(),
-              estimate.isReported ? null : estimate.sizes.samples()));
-      estimate.isReported = true;
+              estimate.areSizesReported && omitsUnchanged
+                  ? Map.of()
+                  : estimate.sizes.bytesByKeySpace(),
+              !estimate.areSizesReported
+                      && (estimate.sampleAge % RESEND_INTERVAL_REFRESHES < 2 || !omitsUnchanged)
+                  ? estimate.sizes.samples()
+                  : null));
+      estimate.areSizesReported = true;
     }
     estimates = refreshed;
     return groups;
@@ -124,9 +155,14 @@ final class LedGroupReporter {
                 (sizes, failure) -> {
                   // An estimate fails if the group has lost its leader, and is repeated when next
                   // due.
-                  estimate.sizes = failure == null ? sizes : estimate.sizes;
+                  Sizes latest = failure == null ? sizes : estimate.sizes;
+                  estimate.sampleAge =
+                      latest.samples().equals(estimate.sizes.samples())
+                          ? estimate.sampleAge + 1
+                          : 0;
+                  estimate.sizes = latest;
                   estimate.isRunning = false;
-                  estimate.isReported = false;
+                  estimate.areSizesReported = false;
                 }));
   }
 

@@ -16,7 +16,7 @@ import java.util.TreeMap;
  */
 public final class AllocationSearch {
   /** A longer gap between rounds is not evidence that an opportunity lasted. */
-  private static final double MAX_ELAPSED_SECONDS = 10;
+  public static final double MAX_ELAPSED_SECONDS = 10;
 
   private final MoveHistories histories;
   private final MoveEvaluator evaluator = new MoveEvaluator();
@@ -92,6 +92,7 @@ public final class AllocationSearch {
       }
     }
     new DiskBalancer(round).planMoves();
+    new EmptyNodeFiller(round, bulkLoads).planMoves(!workload.bulkBatches().isEmpty());
   }
 
   /** Returns the nodes' utilization by their work, as measured so far. */

@@ -78,17 +78,22 @@ final class BulkLoadPlanner {
         loadedAssignments.put(group.id(), round.cluster.getPlannedAssignment(group));
       }
     }
-    GroupIndex index = new GroupIndex(round.cluster.groups());
+    GroupIndex index = round.alignment.index;
     Set<Integer> requestedRootIds = round.histories.requestedRootIds;
     round
         .cluster
         .families()
         .groupByFamily(
-            round.groups.stream().flatMap(group -> group.observations().stream()).toList())
+            round.groups.stream()
+                .flatMap(group -> group.observations().stream())
+                .filter(
+                    observation ->
+                        !requestedRootIds.contains(
+                            round.cluster.families().getRootId(observation.getKeySpaceId())))
+                .toList())
         .forEach(
             (family, observations) -> {
-              if (!requestedRootIds.contains(family.keySpaceIds().getFirst())
-                  && Traffic.of(observations).isSignificant()) {
+              if (Traffic.of(observations).isSignificant()) {
                 requestedRootIds.add(family.keySpaceIds().getFirst());
               }
             });
@@ -167,7 +172,8 @@ final class BulkLoadPlanner {
     Assignment target = current;
     for (NodeId voter : current.voters()) {
       SiteId site = round.topology.getSiteOf(voter);
-      if (!voter.equals(current.leader()) && round.cluster.isLargeSite(site)) {
+      if (!voter.equals(current.leader())
+          && (round.cluster.isLargeSite(site) || !round.cluster.siteNodes().isServing(voter))) {
         List<NodeId> nodes = listLoadedNodes(site);
         NodeId emptiest =
             nodes.reversed().stream()
@@ -298,13 +304,14 @@ final class BulkLoadPlanner {
     Assignment target = nodes;
     for (NodeId voter : nodes.voters()) {
       SiteId site = round.topology.getSiteOf(voter);
-      List<NodeId> siteNodes = round.topology.getNodesOf(site);
+      List<NodeId> siteNodes = round.cluster.siteNodes().getSite(site).servingNodes();
       List<NodeId> excluded =
           new ArrayList<>(
               voter.equals(nodes.leader()) || shouldLeaderFollow(group, siteNodes)
                   ? siteNodes.subList(0, siteNodes.size() - 1)
                   : List.of(siteNodes.getLast()));
-      if (round.cluster.isOneLeaderEnough(voter) && excluded.contains(voter)) {
+      if (!siteNodes.contains(voter)
+          || (round.cluster.isOneLeaderEnough(voter) && excluded.contains(voter))) {
         excluded.addAll(target.voters());
         target =
             target.replaceNode(
@@ -351,12 +358,15 @@ final class BulkLoadPlanner {
    * Returns the nodes of {@code site} for loaded rows. A large site spares its agent and the system
    * group's leader.
    */
-  private List<NodeId> listLoadedNodes(SiteId site) {
-    List<NodeId> nodes = round.cluster.listResponsiveNodes(site);
+  List<NodeId> listLoadedNodes(SiteId site) {
+    List<NodeId> nodes = round.cluster.listServingNodes(site);
     return round.cluster.isLargeSite(site) && nodes.size() > 2
         ? nodes.stream()
             .skip(nodes.size() >= MIN_NODE_COUNT_TO_SPARE_AGENT ? 1 : 0)
-            .filter(node -> !systemLeaders.contains(node))
+            .filter(
+                node ->
+                    !systemLeaders.contains(node)
+                        || round.cluster.getResources(node).coreCount() > 2)
             .toList()
         : nodes;
   }

@@ -38,7 +38,38 @@ public record ClusterState(
     AllocatorPolicy policy,
     Set<GroupId> heldGroups,
     CopyGains copyGains,
-    long wallNanos) {
+    long wallNanos,
+    SiteNodes siteNodes) {
+
+  /** Creates a state whose {@code siteNodes} follow from the other components. */
+  public ClusterState(
+      ClusterTopology topology,
+      CostModel costModel,
+      Families families,
+      List<GroupState> groups,
+      Map<GroupId, Action> pendingMoves,
+      Set<NodeId> suspectNodes,
+      Set<NodeId> deadNodes,
+      Map<NodeId, NodeResources> resources,
+      AllocatorPolicy policy,
+      Set<GroupId> heldGroups,
+      CopyGains copyGains,
+      long wallNanos) {
+    this(
+        topology,
+        costModel,
+        families,
+        groups,
+        pendingMoves,
+        suspectNodes,
+        deadNodes,
+        resources,
+        policy,
+        heldGroups,
+        copyGains,
+        wallNanos,
+        new SiteNodes(topology, suspectNodes, resources));
+  }
 
   /** Returns this state with {@code newPolicy}. */
   public ClusterState withPolicy(AllocatorPolicy newPolicy) {
@@ -54,7 +85,8 @@ public record ClusterState(
         newPolicy,
         heldGroups,
         copyGains,
-        wallNanos);
+        wallNanos,
+        siteNodes);
   }
 
   /** Returns the assignment that {@code group} will have after its pending move. */
@@ -89,7 +121,30 @@ public record ClusterState(
   }
 
   boolean isLargeSite(SiteId site) {
-    return topology.getNodesOf(site).size() > PlacementCosts.READING_NODE_COUNT;
+    return countServingNodes(site) > PlacementCosts.READING_NODE_COUNT;
+  }
+
+  /**
+   * Returns how many nodes of {@code site} are {@linkplain SiteNodes serving}, also silent ones.
+   */
+  int countServingNodes(SiteId site) {
+    return siteNodes.getSite(site).servingNodes().size();
+  }
+
+  /** Returns the responsive nodes of {@code site} that may get rows which requests use. */
+  List<NodeId> listServingNodes(SiteId site) {
+    return siteNodes.getSite(site).responsiveServingNodes();
+  }
+
+  int countCores(SiteId site) {
+    return siteNodes.getSite(site).coreCount();
+  }
+
+  /** Returns whether {@code group} has only separated columns that new rows do not write. */
+  boolean holdsOnlyArchivedColumns(GroupState group) {
+    return group.sizeBytes() >= GroupState.MIN_SPLIT_BYTES
+        && !group.bytesByKeySpace().isEmpty()
+        && group.bytesByKeySpace().keySet().stream().allMatch(families::isArchivedColumnGroup);
   }
 
   NodeResources getResources(NodeId node) {
@@ -100,9 +155,7 @@ public record ClusterState(
    * Returns the nodes of {@code site} that may get copies: the active ones that are not suspect.
    */
   List<NodeId> listResponsiveNodes(SiteId site) {
-    return topology.getNodesOf(site).stream()
-        .filter(node -> topology.isActive(node) && !suspectNodes.contains(node))
-        .toList();
+    return siteNodes.getSite(site).responsiveNodes();
   }
 
   /** Returns whether any node of {@code site} is responsive. */

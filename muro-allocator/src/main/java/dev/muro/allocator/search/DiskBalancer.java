@@ -42,8 +42,7 @@ final class DiskBalancer {
     if (round.histories.hasRecentFailover()) {
       return;
     }
-    boolean hasPeak =
-        round.topology.getSites().stream().anyMatch(round.histories.pressure::isAtPeak);
+    boolean hasPeak = round.hasPeak();
     Map<FileSystems.Key, List<Copy>> copiesByFileSystem = new TreeMap<>();
     for (GroupState group : round.cluster.groups()) {
       for (NodeId node : group.assignment().voters()) {

@@ -159,6 +159,24 @@ final class DiskUsage {
     return QUOTA_SHARES * meanFraction * usage.capacityBytes - usage.getPlannedBytes();
   }
 
+  /**
+   * Returns the planned bytes on the file system of {@code node}, with {@code addedBytes}, as a
+   * fraction of its capacity.
+   */
+  double getUsedFraction(NodeId node, long addedBytes) {
+    Usage usage = getUsage(node);
+    return (double) (usage.getPlannedBytes() + addedBytes)
+        / (double) Math.max(1, usage.capacityBytes);
+  }
+
+  long getIncomingBytes(NodeId node) {
+    return getUsage(node).incomingBytes;
+  }
+
+  long getCapacityBytes(NodeId node) {
+    return getUsage(node).capacityBytes;
+  }
+
   double getLimitBytes(NodeId node) {
     return computeLimitBytes(getUsage(node));
   }

@@ -12,9 +12,11 @@ import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ public final class Families {
   private final Map<Integer, PlacementConstraint> constraints;
   private final List<Span> rewrittenSpans;
   private final Set<Integer> secondaryColumnGroupIds;
+  private final Set<Integer> openKeySpaceIds = new HashSet<>();
   private final Map<Integer, Double> maxCommitSecondsByKeySpace = new HashMap<>();
 
   /** The table of each key space that is part of a unit; see {@link #getUnitId}. */
@@ -192,9 +195,16 @@ public final class Families {
   boolean holdsOnlyUncommittedTables(List<Span> spans) {
     Bytes start = StorageKeys.createKey(nextKeySpaceId, Bytes.EMPTY);
     Bytes end = StorageKeys.createKey(Catalog.RESTORING_KEY_SPACE, Bytes.EMPTY);
-    return spans.stream()
+    return !spans.isEmpty()
+        && spans.getLast().start().compareTo(start) >= 0
+        && spans.stream()
             .anyMatch(span -> span.start().compareTo(start) >= 0 && span.end().compareTo(end) < 0)
-        && cutByKeySpace(spans).isEmpty();
+        && !coversTable(spans);
+  }
+
+  /** Returns whether the normalized {@code spans} have a key of some table. */
+  boolean coversTable(List<Span> spans) {
+    return spans.stream().anyMatch(span -> !cutByKeySpace(List.of(span)).isEmpty());
   }
 
   /** Returns whether a rewrite arranges any of the normalized {@code spans}, or is about to. */
@@ -202,8 +212,7 @@ public final class Families {
     return !rewrittenSpans.isEmpty() && !SpanSets.intersect(rewrittenSpans, spans).isEmpty();
   }
 
-  /** Limits the commits to {@code keySpaceIds}. Call it before the search gets this index. */
-  public void limitCommits(List<Integer> keySpaceIds, double maxSeconds) {
+  void limitCommits(List<Integer> keySpaceIds, double maxSeconds) {
     keySpaceIds.forEach(id -> maxCommitSecondsByKeySpace.merge(id, maxSeconds, Math::min));
   }
 
@@ -216,6 +225,34 @@ public final class Families {
                 id -> maxCommitSecondsByKeySpace.getOrDefault(id, Double.POSITIVE_INFINITY))
             .min()
             .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  /**
+   * Adds the commit limits by table name, and the slices that are open at {@code now}. Call it
+   * before the search gets this index.
+   */
+  public void applyTables(Catalog catalog, Map<String, Double> maxCommitSeconds, Instant now) {
+    maxCommitSeconds.forEach(
+        (name, seconds) ->
+            catalog
+                .findTable(name)
+                .ifPresent(table -> limitCommits(table.listKeySpaces(), seconds)));
+    for (TableDescriptor table : catalog.tables().values()) {
+      Set<Integer> pastIds = Set.copyOf(table.layout().listSealedKeySpaces(now));
+      if (!pastIds.isEmpty()) {
+        addOpenKeySpaces(
+            table.layout().listKeySpaces().stream().filter(id -> !pastIds.contains(id)).toList());
+      }
+    }
+  }
+
+  void addOpenKeySpaces(List<Integer> keySpaceIds) {
+    openKeySpaceIds.addAll(keySpaceIds);
+  }
+
+  /** Returns whether {@code keySpaceId} has separated columns, and is not of an open slice. */
+  boolean isArchivedColumnGroup(int keySpaceId) {
+    return isSecondaryColumnGroup(keySpaceId) && !openKeySpaceIds.contains(keySpaceId);
   }
 
   boolean isSecondaryColumnGroup(int keySpaceId) {
@@ -239,12 +276,26 @@ public final class Families {
     return SpanSets.normalize(spans);
   }
 
+  /** Returns the first key space of the family of {@code keySpaceId}, or itself without one. */
+  int getRootId(int keySpaceId) {
+    Family family = familiesByKeySpace.get(keySpaceId);
+    return family == null ? keySpaceId : family.keySpaceIds().getFirst();
+  }
+
   boolean containsKeySpace(int keySpaceId) {
     return familiesByKeySpace.containsKey(keySpaceId);
   }
 
   Family getFamily(int keySpaceId) {
     return Objects.requireNonNull(familiesByKeySpace.get(keySpaceId));
+  }
+
+  boolean hasSameKeySpaces(Families other) {
+    return familiesByKeySpace.equals(other.familiesByKeySpace);
+  }
+
+  boolean hasConstraints() {
+    return !constraints.isEmpty();
   }
 
   PlacementConstraint getConstraint(int keySpaceId) {
@@ -270,7 +321,8 @@ public final class Families {
 
   /** Returns whether {@code site} may hold a copy of the normalized {@code spans}. */
   public boolean allowsSite(List<Span> spans, SiteId site) {
-    return listConstraints(spans).stream().allMatch(constraint -> constraint.allowsSite(site))
+    return (!hasConstraints()
+            || listConstraints(spans).stream().allMatch(constraint -> constraint.allowsSite(site)))
         && uncommittedPlacements.stream()
             .filter(placement -> !placement.allowedSites().contains(site))
             .noneMatch(placement -> spans.stream().anyMatch(placement.getSpan()::overlaps));
@@ -305,10 +357,14 @@ public final class Families {
   /** Groups {@code items} by the family of their {@code keyOf}, without those of dropped tables. */
   <T> Map<Family, List<T>> groupByFamily(List<T> items, Function<T, Bytes> keyOf) {
     Map<Family, List<T>> result = new LinkedHashMap<>();
+    // A family's hash code covers all its key spaces.
+    IdentityHashMap<Family, List<T>> byIdentity = new IdentityHashMap<>();
     for (T item : items) {
       Family family = familiesByKeySpace.get(StorageKeys.getKeySpaceId(keyOf.apply(item)));
       if (family != null) {
-        result.computeIfAbsent(family, _ -> new ArrayList<>()).add(item);
+        byIdentity
+            .computeIfAbsent(family, _ -> result.computeIfAbsent(family, _ -> new ArrayList<>()))
+            .add(item);
       }
     }
     return result;

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import java.util.ArrayList;
@@ -8,17 +9,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that are not in the group of their family's root rows, their <em>anchor</em>. They
  * are a table or index that was created after a split, or history that a move left behind.
  */
 final class FamilyAlignment {
-  private final Map<GroupId, Map<GroupId, List<Span>>> detachedSpans = new HashMap<>();
-  private final Map<GroupId, GroupState> anchors = new HashMap<>();
+  final GroupIndex index;
 
-  FamilyAlignment(ClusterState cluster) {
-    GroupIndex index = new GroupIndex(cluster.groups());
+  private final Families families;
+  private final Map<GroupId, Map<GroupId, List<Span>>> detachedSpans;
+
+  /** A key of each group's anchor. */
+  private final Map<GroupId, Bytes> anchorKeys;
+
+  /** Reuses the work of the {@code previous} round, unless spans or families have changed. */
+  FamilyAlignment(ClusterState cluster, @Nullable FamilyAlignment previous) {
+    families = cluster.families();
+    index =
+        previous == null
+            ? new GroupIndex(cluster.groups())
+            : previous.index.updateGroups(cluster.groups());
+    if (previous != null
+        && index.sharesSpansWith(previous.index)
+        && families.hasSameKeySpaces(previous.families)) {
+      detachedSpans = previous.detachedSpans;
+      anchorKeys = previous.anchorKeys;
+    } else {
+      detachedSpans = new HashMap<>();
+      anchorKeys = new HashMap<>();
+      alignGroups(cluster);
+    }
+  }
+
+  private void alignGroups(ClusterState cluster) {
     for (GroupState group : cluster.groups()) {
       Map<GroupId, List<Span>> spansByAnchor = new TreeMap<>();
       GroupState anchor = group;
@@ -36,7 +61,7 @@ final class FamilyAlignment {
         }
       }
       if (spansByAnchor.size() == 1 && !anchor.id().equals(group.id())) {
-        anchors.put(group.id(), anchor);
+        anchorKeys.put(group.id(), anchor.spans().getFirst().start());
       } else if (spansByAnchor.size() > 1) {
         // The group keeps its own rows, or else those of one anchor.
         spansByAnchor.remove(spansByAnchor.containsKey(group.id()) ? group.id() : anchor.id());
@@ -47,7 +72,7 @@ final class FamilyAlignment {
 
   /** Returns the anchor of all rows of {@code group}, if it is one other group. */
   Optional<GroupState> findAnchor(GroupState group) {
-    return Optional.ofNullable(anchors.get(group.id()));
+    return Optional.ofNullable(anchorKeys.get(group.id())).map(index::findOwner);
   }
 
   /** Returns the parts to split off {@code group} so that each group has one anchor. */

@@ -17,9 +17,14 @@ final class FileSystems {
   private static final double PERIOD_SECONDS = 600;
 
   /**
-   * A file system that has refused new data for this long has no more than its present capacity.
+   * A file system that refuses new data, or is empty beside others, for this long will remain so.
    */
-  private static final double MAX_LOW_SECONDS = 60;
+  private static final double CONFIRMATION_SECONDS = 60;
+
+  /** An uneven load leaves no file system with so little. */
+  private static final double EMPTY_SHARES = 0.25;
+
+  private static final double FILLED_SHARES = 0.9;
 
   /** Longer than the leaders of a split group report its bytes twice. */
   private static final double EXCESS_CONFIRMATION_SECONDS = 15;
@@ -43,6 +48,7 @@ final class FileSystems {
     private long maxBytes;
     private double excessSeconds;
     private double lowSeconds;
+    private double emptySeconds;
   }
 
   private final Map<Key, Window> windows = new HashMap<>();
@@ -69,7 +75,7 @@ final class FileSystems {
     boolean isLow =
         totalBytes > 0 && DiskSpace.classify(freeBytes, totalBytes) != DiskSpace.AVAILABLE;
     window.lowSeconds = isLow ? window.lowSeconds + elapsedSeconds : 0;
-    if (window.lowSeconds >= MAX_LOW_SECONDS) {
+    if (window.lowSeconds >= CONFIRMATION_SECONDS) {
       window.lowSeconds = 0;
       window.elapsedSeconds = 0;
       window.previousMaxBytes = 0;
@@ -77,6 +83,22 @@ final class FileSystems {
     }
     long capacityBytes = Math.max(window.previousMaxBytes, window.maxBytes);
     return totalBytes > 0 ? Math.min(totalBytes, capacityBytes) : capacityBytes;
+  }
+
+  /**
+   * Records that {@code key} has {@code shareCount} times its share of its site's bytes, and
+   * returns whether it is being filled: from a minute of being nearly empty, until it has most of
+   * its share.
+   */
+  boolean confirmDeficit(Key key, double shareCount, double elapsedSeconds) {
+    Window window = windows.get(key);
+    if (window == null) {
+      return false;
+    }
+    boolean hasDeficit =
+        shareCount < (window.emptySeconds >= CONFIRMATION_SECONDS ? FILLED_SHARES : EMPTY_SHARES);
+    window.emptySeconds = hasDeficit ? window.emptySeconds + elapsedSeconds : 0;
+    return window.emptySeconds >= CONFIRMATION_SECONDS;
   }
 
   /** Records whether {@code key} is above its limit, and returns whether that has lasted. */

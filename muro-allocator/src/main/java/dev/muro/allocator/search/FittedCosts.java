@@ -70,7 +70,7 @@ final class FittedCosts {
 
   /** Returns the cores of a node of {@code site}. Without measurements, only its loop's count. */
   private double computeNodeCores(ClusterState cluster, SiteId site) {
-    return cluster.topology().getNodesOf(site).stream()
+    return cluster.siteNodes().getSite(site).servingNodes().stream()
         .filter(factorsByNode::containsKey)
         .mapToDouble(node -> countMedianCores(cluster, node))
         .average()
@@ -78,7 +78,7 @@ final class FittedCosts {
   }
 
   private double sumCores(ClusterState cluster, SiteId site) {
-    return cluster.topology().getNodesOf(site).stream()
+    return cluster.siteNodes().getSite(site).servingNodes().stream()
         .mapToDouble(node -> countMedianCores(cluster, node))
         .sum();
   }

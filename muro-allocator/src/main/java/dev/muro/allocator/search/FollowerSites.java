@@ -32,6 +32,7 @@ final class FollowerSites {
 
   private final PlacementCosts costs;
   private final Objective objective;
+  private final ToIntFunction<SiteId> coreCounts;
   private final Map<SiteId, List<SiteId>> followersByLeader = new HashMap<>();
 
   /** By site: how many further sites it can follow within its share. Negative above the share. */
@@ -42,11 +43,12 @@ final class FollowerSites {
       Objective objective,
       List<SiteId> sites,
       Function<SiteId, List<SiteId>> othersByDistance,
-      ToIntFunction<SiteId> nodeCounts) {
+      ToIntFunction<SiteId> coreCounts) {
+    this.coreCounts = coreCounts;
     this.costs = costs;
     this.objective = objective;
-    double meanNodeCount = sites.stream().mapToInt(nodeCounts).average().orElse(1);
-    sites.forEach(site -> unusedShares.put(site, 2 * nodeCounts.applyAsInt(site) / meanNodeCount));
+    double meanCoreCount = sites.stream().mapToInt(coreCounts).average().orElse(1);
+    sites.forEach(site -> unusedShares.put(site, 2 * coreCounts.applyAsInt(site) / meanCoreCount));
     for (SiteId leader : sites) {
       List<SiteId> nearest = othersByDistance.apply(leader).stream().limit(2).toList();
       followersByLeader.put(leader, new ArrayList<>(nearest));
@@ -77,6 +79,13 @@ final class FollowerSites {
       int index = planned.indexOf(site);
       if (index != 0 && !site.equals(placement.leader()) && !ignoredSites.contains(site)) {
         count += Math.max(0, (index < 0 ? 1 : 0) - unusedShares.getOrDefault(site, 1.0));
+        // A site is sized for its peak, so a larger one's commits count for several.
+        count +=
+            Math.max(
+                0,
+                (double) coreCounts.applyAsInt(placement.leader())
+                        / Math.max(1, coreCounts.applyAsInt(site))
+                    - 1);
       }
     }
     return count;

@@ -58,18 +58,20 @@ final class GroupMerger {
       }
       List<List<Span>> parts = round.alignment.listDetachedParts(state);
       Optional<GroupState> anchor = round.alignment.findAnchor(state);
-      Set<Integer> keySpaceIds = round.cluster.families().cutByKeySpace(state.spans()).keySet();
+
       if (!parts.isEmpty()) {
         round.splitGroup(
             state, parts, "separate the rows whose parent rows are in other groups", 0);
       } else if (anchor.isPresent()) {
         rejoinAnchor(group, anchor.get());
-      } else if (keySpaceIds.isEmpty()) {
+      } else if (!round.cluster.families().coversTable(state.spans())) {
         removeEmptyGroup(state);
       } else if (group.traffic().isSignificant()
           && isQuiet(state, MERGE_QUIET_SECONDS)
-          && !awaitsReturningClients(state)) {
+          && !awaitsReturningClients(state)
+          && !round.histories.pressure.hasSurgeElsewhere(getLeaderSite(state))) {
         // Without traffic, as at night, the reason for a split is unknown rather than gone.
+        Set<Integer> keySpaceIds = round.cluster.families().cutByKeySpace(state.spans()).keySet();
         Assignment assignment = state.assignment();
         MergeKey key =
             new MergeKey(

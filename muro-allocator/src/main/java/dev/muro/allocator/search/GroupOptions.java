@@ -50,9 +50,7 @@ final class GroupOptions {
     Traffic traffic = group.traffic().isSignificant() ? group.traffic() : Traffic.NONE;
     this.demand =
         new GroupDemand(
-            current.readLeaseSites().isEmpty()
-                ? traffic.removeRareOrigins(current.leader())
-                : traffic,
+            current.readLeaseSites().isEmpty() ? traffic.removeRareOrigins() : traffic,
             state.sizeBytes(),
             cluster.copyGains().computeGains(state.bytesByKeySpace()),
             cluster.families().getMaxCommitSeconds(state.spans()));

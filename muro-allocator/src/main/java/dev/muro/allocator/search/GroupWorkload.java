@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** A group with the sampled accesses to its spans, oldest first. */
 record GroupWorkload(GroupState state, List<Observation> observations, Traffic traffic) {
@@ -26,18 +27,23 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
 
   /** Returns every group of {@code cluster} with its accesses in {@code workload}. */
   static List<GroupWorkload> attributeWorkload(ClusterState cluster, Workload workload) {
-    return attributeWorkload(cluster, workload, computePeakFactors(cluster, workload));
+    return attributeWorkload(cluster, new GroupIndex(cluster.groups()), workload);
+  }
+
+  /** The same with the {@code index} of its groups. */
+  static List<GroupWorkload> attributeWorkload(
+      ClusterState cluster, GroupIndex index, Workload workload) {
+    return attributeWorkload(cluster, index, workload, computePeakFactors(cluster, workload));
   }
 
   /** The same at the sampled rates, whatever peaks are announced. */
   static List<GroupWorkload> attributeMeasuredWorkload(ClusterState cluster, Workload workload) {
-    return attributeWorkload(cluster, workload, Map.of());
+    return attributeWorkload(cluster, new GroupIndex(cluster.groups()), workload, Map.of());
   }
 
   private static List<GroupWorkload> attributeWorkload(
-      ClusterState cluster, Workload workload, Map<SiteId, Double> peakFactors) {
+      ClusterState cluster, GroupIndex index, Workload workload, Map<SiteId, Double> peakFactors) {
     Map<GroupId, List<Observation>> observationsByGroup = new HashMap<>();
-    GroupIndex index = new GroupIndex(cluster.groups());
     int sampleIndex = 0;
     for (Workload.Batch batch : workload.batches()) {
       if (!cluster.isAvailable(batch.origin())) {
@@ -94,9 +100,50 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
   }
 
   /**
-   * A site at its peak has the same sample budget as any other, so one of its samples can outweigh
-   * them all.
+   * Returns the group with the first samples of each site at no more than the median weight. A site
+   * at its peak has the same sample budget as any other, so a few of its samples, which may be
+   * chance, would outweigh all the others.
    */
+  GroupWorkload discountHeavySamples() {
+    if (traffic.demands().size() < 2) {
+      return this;
+    }
+    Map<Integer, Observation> samples = new HashMap<>();
+    observations.forEach(
+        observation -> samples.putIfAbsent(observation.sampleIndex(), observation));
+    double medianRate =
+        samples.values().stream()
+            .mapToDouble(Observation::ratePerSecond)
+            .sorted()
+            .toArray()[(samples.size() - 1) / 2];
+    Map<SiteId, Double> factors = new HashMap<>();
+    samples.values().stream()
+        .collect(
+            Collectors.groupingBy(
+                Observation::origin, Collectors.summarizingDouble(Observation::ratePerSecond)))
+        .forEach(
+            (origin, rates) -> {
+              if (rates.getAverage() > 2 * medianRate) {
+                factors.put(
+                    origin,
+                    1
+                        - Math.min(rates.getCount(), Traffic.MIN_SAMPLE_COUNT / 2)
+                            * (rates.getAverage() - medianRate)
+                            / rates.getSum());
+              }
+            });
+    return factors.isEmpty()
+        ? this
+        : of(
+            state,
+            observations.stream()
+                .map(
+                    observation ->
+                        observation.multiplyRate(factors.getOrDefault(observation.origin(), 1.0)))
+                .toList());
+  }
+
+  /** Returns whether the home site has too few samples to show its rate. */
   boolean isDominatedByFewSamples() {
     return traffic.findHomeSite().filter(this::hasFewSamplesFrom).isPresent();
   }

@@ -54,6 +54,14 @@ final class LoadBalancer {
     MoveHistory history = round.histories.getHistory(group);
     NodeId leader = group.assignment().leader();
     boolean staysAtLeader = site.equals(round.topology.getSiteOf(leader));
+    // One site's surge is no time to prepare another for its own.
+    if (staysAtLeader
+        && history.hasProvenLeader()
+        && round.histories.pressure.hasSurgeElsewhere(site)
+        && group.assignment().voters().stream().noneMatch(round.loads::isOverloaded)) {
+      history.recordImbalance(false, round.times.elapsedSeconds());
+      return false;
+    }
     Optional<NodeChooser.Rebalancing> rebalancing =
         staysAtLeader
             ? round
@@ -84,6 +92,9 @@ final class LoadBalancer {
     if (!history.isImbalanceConfirmed(
         (movesLeader || !parts.isEmpty()) && round.loads.isOverloaded(leader))) {
       return false;
+    }
+    if ((rebalancing.isPresent() || !parts.isEmpty()) && separateUnusedColumns(group)) {
+      return true;
     }
     if (staysAtLeader
         && (movesLeader || !parts.isEmpty())
@@ -142,7 +153,7 @@ final class LoadBalancer {
     double seconds = round.histories.getHistory(group).getImbalanceSeconds();
     double partBytes = (double) group.sizeBytes() / partCount;
     return seconds >= partBytes / MAX_COPY_BYTES_PER_SECOND
-        && round.cluster.listResponsiveNodes(round.topology.getSiteOf(leader)).stream()
+        && round.cluster.listServingNodes(round.topology.getSiteOf(leader)).stream()
             .filter(node -> !group.assignment().voters().contains(node))
             .filter(node -> !round.cluster.getResources(node).isSaturatedByRequests())
             .anyMatch(
@@ -150,6 +161,20 @@ final class LoadBalancer {
                     seconds * round.loads.estimateQueueRelief(group, node, 1.0 / partCount)
                         >= estimateCopyWaiting(leader, partBytes)
                             + estimateCopyWaiting(node, partBytes));
+  }
+
+  /** Returns whether columns that take no load, and would prolong the copy, are split off first. */
+  private boolean separateUnusedColumns(GroupState group) {
+    List<Span> columns =
+        new SizeLimits(round)
+            .findUnusedColumns(
+                round.loads.getWorkload(group),
+                Math.max(BulkLoadPlanner.MAX_MOVED_BYTES, group.sizeBytes() / 2));
+    if (!columns.isEmpty()) {
+      round.histories.recordSplit(round.histories.getHistory(group), List.of(columns));
+      round.splitGroup(group, List.of(columns), "leave the unused columns where they are", 0);
+    }
+    return !columns.isEmpty();
   }
 
   /** Returns whether {@code group} has just been cut for a copy that has yet to start. */
@@ -184,7 +209,7 @@ final class LoadBalancer {
     MoveHistory history = round.histories.getHistory(group);
     if (history.isUnsettled() && smoothedShares > MAX_NEW_LEADER_SHARES) {
       // Rounding errors must not add a part.
-      return Math.min(Math.ceil(smoothedShares), round.topology.getNodesOf(site).size());
+      return Math.min(Math.ceil(smoothedShares), round.cluster.countServingNodes(site));
     }
     boolean hasProfile = round.hasProfile(site);
     double shareCount = hasProfile ? round.loads.countLeaderShares(group) : smoothedShares;
@@ -197,7 +222,7 @@ final class LoadBalancer {
       // A part of a spread region gives up only its excess.
       return history.isSplitForLoad() && shareCount < 2
           ? shareCount
-          : Math.min(Math.ceil(shareCount), round.topology.getNodesOf(site).size());
+          : Math.min(Math.ceil(shareCount), round.cluster.countServingNodes(site));
     }
     boolean fitsNowhere =
         hasProfile
@@ -205,7 +230,7 @@ final class LoadBalancer {
             && site.equals(round.topology.getSiteOf(leader))
             && shareCount > MIN_HALVED_SHARES
             && round.loads.countLeaderShares(leader) > round.loads.getMaxLeaderShares(leader)
-            && round.cluster.listResponsiveNodes(site).stream()
+            && round.cluster.listServingNodes(site).stream()
                 .anyMatch(node -> !round.cluster.getResources(node).isSaturated());
     return fitsNowhere ? 2 : 1;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link MoveHistory} of every group. */
 final class MoveHistories {
@@ -32,6 +33,9 @@ final class MoveHistories {
 
   /** The root key spaces of the families that have had significant traffic. */
   final Set<Integer> requestedRootIds = new HashSet<>();
+
+  /** That of the last round. */
+  @Nullable FamilyAlignment alignment;
 
   private double lastSplitSeconds;
   private double nowSeconds;

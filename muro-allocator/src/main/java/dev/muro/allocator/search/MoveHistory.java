@@ -84,6 +84,7 @@ final class MoveHistory {
   private final Set<Shape> opportunityShapes = new HashSet<>();
   private double opportunitySeconds;
   private double forgoneScore;
+  private boolean hasConfirmedShift;
   private @Nullable Shape previousShape;
   private @Nullable Placement lostPlacement;
   private double lossSeconds;
@@ -449,13 +450,19 @@ final class MoveHistory {
   }
 
   /** Returns whether a shift of the clients has lasted long enough to follow it. */
-  boolean isShiftConfirmed(boolean copiesData, double nowSeconds) {
+  boolean confirmShift(boolean copiesData, double nowSeconds) {
     if (!isReversal(nowSeconds)) {
-      return opportunitySeconds >= (copiesData ? SHIFT_CONFIRMATION_SECONDS : 0);
+      hasConfirmedShift = opportunitySeconds >= (copiesData ? SHIFT_CONFIRMATION_SECONDS : 0);
+      return hasConfirmedShift;
     }
     return opportunitySeconds
         >= (copiesData ? MAX_CONFIRMATION_SECONDS : MIN_CONFIRMATION_SECONDS)
             * (2 << reversalCount);
+  }
+
+  /** Returns whether the opportunity is a shift of the clients that reverses no earlier move. */
+  boolean hasConfirmedShift() {
+    return hasConfirmedShift;
   }
 
   /**
@@ -469,6 +476,7 @@ final class MoveHistory {
     if (opportunityShapes.isEmpty()) {
       opportunityShapes.addAll(shapes);
       opportunitySeconds = 0;
+      hasConfirmedShift = false;
       forgoneScore = gain * times.windowSeconds();
     } else {
       opportunitySeconds += elapsedSeconds;
@@ -485,6 +493,7 @@ final class MoveHistory {
   void clearOpportunity() {
     opportunityShapes.clear();
     opportunitySeconds = 0;
+    hasConfirmedShift = false;
     forgoneScore = 0;
   }
 

@@ -105,21 +105,33 @@ final class NodeChooser {
 
   /** Returns the best responsive node of {@code site}, outside {@code excluded}, for a new copy. */
   Optional<NodeId> findLeastLoaded(SiteId site, GroupState group, List<NodeId> excluded) {
+    Stream<NodeId> nodes =
+        cluster.listResponsiveNodes(site).stream()
+            .filter(
+                node -> !excluded.contains(node) && disks.hasFreeSpace(node, group.sizeBytes()));
+    if (cluster.holdsOnlyArchivedColumns(group)
+        && !loads.getWorkload(group).traffic().isSignificant()) {
+      // Many receivers finish sooner than the emptiest one.
+      return nodes.min(
+          Comparator.comparingDouble(
+                  (NodeId node) -> Math.max(0, group.sizeBytes() - disks.getUnusedQuotaBytes(node)))
+              .thenComparingLong(disks::getIncomingBytes)
+              .thenComparingDouble(node -> disks.getUsedFraction(node, 0)));
+    }
     // On the nodes of its anchor, a group can be merged with it.
     List<NodeId> anchorNodes =
         alignment.findAnchor(group).map(anchor -> anchor.assignment().voters()).orElse(List.of());
-    return cluster.listResponsiveNodes(site).stream()
-        .filter(node -> !excluded.contains(node) && disks.hasFreeSpace(node, group.sizeBytes()))
-        .min(
-            Comparator.comparing((NodeId node) -> !anchorNodes.contains(node))
-                .thenComparingDouble(
-                    node -> Math.max(0, group.sizeBytes() - disks.getUnusedQuotaBytes(node)))
-                .thenComparingDouble(
-                    node ->
-                        fittedCosts.getSlowdown(node)
-                            * (loads.getPlannedLoad(node)
-                                + STANDBY_WEIGHT
-                                    * loads.getStandbyLoad(node, loads.getHomeSite(group)))));
+    return nodes.min(
+        Comparator.comparing((NodeId node) -> !anchorNodes.contains(node))
+            .thenComparing(node -> !cluster.siteNodes().isServing(node))
+            .thenComparingDouble(
+                node -> Math.max(0, group.sizeBytes() - disks.getUnusedQuotaBytes(node)))
+            .thenComparingDouble(
+                node ->
+                    fittedCosts.getSlowdown(node)
+                        * (loads.getPlannedLoad(node)
+                            + STANDBY_WEIGHT
+                                * loads.getStandbyLoad(node, loads.getHomeSite(group)))));
   }
 
   /**
@@ -138,6 +150,14 @@ final class NodeChooser {
 
   private Optional<Rebalancing> findRelief(GroupState group, NodeId busyNode, boolean settling) {
     NodeId leader = group.assignment().leader();
+    SiteId site = topology.getSiteOf(busyNode);
+    if (!cluster.siteNodes().isServing(busyNode)
+        && !cluster.suspectNodes().contains(busyNode)
+        && (busyNode.equals(leader) || loads.exceedsCap(topology.getSiteOf(leader), busyNode))) {
+      return findLeastLoaded(site, group, group.assignment().voters())
+          .filter(cluster.siteNodes()::isServing)
+          .map(node -> new Rebalancing(busyNode, group.assignment().replaceNode(busyNode, node)));
+    }
     if (busyNode.equals(leader)) {
       return findRelief(
               group,
@@ -190,7 +210,7 @@ final class NodeChooser {
       return Optional.empty();
     }
     List<NodeId> siblings =
-        cluster.listResponsiveNodes(topology.getSiteOf(busyNode)).stream()
+        cluster.listServingNodes(topology.getSiteOf(busyNode)).stream()
             .filter(
                 node ->
                     !current.voters().contains(node) && !cluster.getResources(node).isSaturated())

@@ -30,12 +30,6 @@ final class NodeLoads {
   /** Bounds the surge of a site that has almost no traffic. */
   private static final double MAX_SURGE_FACTOR = 30;
 
-  /** The sessions of a node need the other half of its cores. */
-  private static final double REPLICA_CORE_FRACTION = 0.5;
-
-  /** The time that the node loop, which all replicas share, keeps idle for the tail latency. */
-  private static final double IDLE_CORES = 0.2;
-
   /** The load of an idle copy; it spreads groups without traffic. */
   private static final double IDLE_COPY_CORES = 1e-5;
 
@@ -150,7 +144,7 @@ final class NodeLoads {
     }
     for (SiteId site : cluster.topology().getSites()) {
       List<NodeId> nodes = cluster.topology().getNodesOf(site);
-      if (cluster.isLargeSite(site)) {
+      if (nodes.size() > PlacementCosts.READING_NODE_COUNT) {
         getNodeLoad(nodes.getFirst()).cores += AGENT_CORES_PER_NODE * nodes.size();
         getNodeLoad(nodes.getFirst()).otherCores += AGENT_CORES_PER_NODE * nodes.size();
       }
@@ -211,7 +205,7 @@ final class NodeLoads {
                   MIN_PEAK_REQUESTS_PER_SECOND, NodeResources.PEAK_RATE_FACTOR * meanRequests)) {
             pressure.recordPeak(site);
           }
-          cluster.listResponsiveNodes(site).stream()
+          cluster.listServingNodes(site).stream()
               .max(Comparator.comparingDouble(node -> getNodeLoad(node).plannedLeaderCores))
               .ifPresent(
                   leader -> {
@@ -245,7 +239,7 @@ final class NodeLoads {
         .estimateLeaderCores(
             placement,
             demands,
-            cluster.topology().getNodesOf(site).size(),
+            cluster.countServingNodes(site),
             getWorkload(group).traffic().conflictFraction());
   }
 
@@ -284,7 +278,7 @@ final class NodeLoads {
     SiteId site = cluster.topology().getSiteOf(node);
     double measuredCores = 0;
     double modelledCores = gatewayCores.getOrDefault(site, 0.0);
-    for (NodeId other : cluster.listResponsiveNodes(site)) {
+    for (NodeId other : cluster.listServingNodes(site)) {
       measuredCores +=
           cluster.getResources(other).requestUtilization()
               * cluster.getResources(other).coreCount();
@@ -357,10 +351,17 @@ final class NodeLoads {
     return load <= 0
         ? 0
         : load
-            / cluster.topology().getNodesOf(cluster.topology().getSiteOf(node)).stream()
+            / cluster.listServingNodes(cluster.topology().getSiteOf(node)).stream()
                 .mapToDouble(other -> getStandbyLoad(other, leaderSite))
                 .average()
                 .orElse(load);
+  }
+
+  /**
+   * Returns whether all leaders of {@code site} would exceed the cap of {@code node} in a surge.
+   */
+  boolean exceedsCap(SiteId site, NodeId node) {
+    return plannedLeaderCoresByHome.getOrDefault(site, 0.0) > getCapCores(node);
   }
 
   /** Returns whether the groups of {@code site} are cut into many parts for its nodes. */
@@ -409,7 +410,7 @@ final class NodeLoads {
   }
 
   private double computeMeanOtherShares(SiteId site) {
-    return cluster.topology().getNodesOf(site).stream()
+    return cluster.listServingNodes(site).stream()
             .mapToDouble(node -> getNodeLoad(node).otherCores)
             .average()
             .orElse(0)
@@ -425,7 +426,7 @@ final class NodeLoads {
    * cap.
    */
   private double getShareCores(SiteId site) {
-    List<NodeId> nodes = cluster.topology().getNodesOf(site);
+    List<NodeId> nodes = cluster.siteNodes().getSite(site).servingNodes();
     double cores = plannedLeaderCoresByHome.getOrDefault(site, 0.0);
     if (nodes.isEmpty()) {
       return Double.POSITIVE_INFINITY;
@@ -476,7 +477,7 @@ final class NodeLoads {
   }
 
   private double getCapCores(NodeId node) {
-    return Math.min(1, REPLICA_CORE_FRACTION * cluster.getResources(node).coreCount()) - IDLE_CORES;
+    return cluster.getResources(node).getReplicaCapCores();
   }
 
   private GroupLoad getGroupLoad(GroupState group) {

@@ -38,6 +38,12 @@ public record NodeResources(
    */
   static final double MAX_REQUEST_UTILIZATION = 0.9;
 
+  /** The sessions of a node need the other half of its cores. */
+  private static final double REPLICA_CORE_FRACTION = 0.5;
+
+  /** The time that the node loop, which all replicas share, keeps idle for the tail latency. */
+  private static final double IDLE_CORES = 0.2;
+
   /** Creates the resources of a node that shares no file system. */
   public NodeResources(
       int coreCount,
@@ -94,6 +100,11 @@ public record NodeResources(
    */
   double estimateRequiredUtilization() {
     return requestUtilization / MAX_REQUEST_UTILIZATION;
+  }
+
+  /** Returns the modelled cores that the node's replicas may use. */
+  double getReplicaCapCores() {
+    return Math.min(1, REPLICA_CORE_FRACTION * coreCount) - IDLE_CORES;
   }
 
   /** Returns whether the node has too little idle time for background work. */

@@ -41,7 +41,7 @@ final class NodeWork {
         costs.estimateLeaderCores(
             placement,
             demands,
-            cluster.topology().getNodesOf(placement.leader()).size(),
+            cluster.countServingNodes(placement.leader()),
             traffic.conflictFraction());
     double followerCores = costs.estimateFollowerCores(demands);
     for (NodeId voter : assignment.voters()) {
@@ -59,7 +59,7 @@ final class NodeWork {
     Map<NodeId, Double> result = new TreeMap<>(coresByNode);
     gatewayCoresBySite.forEach(
         (site, cores) -> {
-          List<NodeId> nodes = cluster.listResponsiveNodes(site);
+          List<NodeId> nodes = cluster.listServingNodes(site);
           nodes.forEach(node -> result.merge(node, cores / nodes.size(), Double::sum));
         });
     return result;

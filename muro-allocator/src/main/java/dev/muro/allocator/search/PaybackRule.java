@@ -111,7 +111,12 @@ final class PaybackRule {
         !history.hasBeenAtHome()
             && !option.target().leader().equals(current.leader())
             && traffic.findHomeSite().equals(Optional.of(option.target().leader()));
-    if ((history.isPlacedByLoad() || isFirstMoveHome)
+    // The parts of a spread region move together, since a commit waits for the last one.
+    boolean followsClients =
+        round.cluster.isLargeSite(current.leader())
+            && !option.target().leader().equals(current.leader())
+            && history.hasConfirmedShift();
+    if ((history.isPlacedByLoad() || isFirstMoveHome || followsClients)
         && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
       return 0;
     }

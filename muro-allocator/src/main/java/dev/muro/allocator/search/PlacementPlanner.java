@@ -312,7 +312,7 @@ final class PlacementPlanner {
         () ->
             returned
                 ? history.isReturnConfirmed()
-                : displaced || history.isShiftConfirmed(needsCopy, nowSeconds));
+                : displaced || history.confirmShift(needsCopy, nowSeconds));
     return true;
   }
 

@@ -53,14 +53,32 @@ final class ReliefPlanner {
             busy ->
                 Optional.ofNullable(round.cluster.findStandbySite(busy)).ifPresent(busySites::add));
     Assignment current = group.assignment();
-    if (!busySites.contains(round.topology.getSiteOf(current.leader()))) {
+    SiteId site = round.topology.getSiteOf(current.leader());
+    if (!round.cluster.siteNodes().isServing(current.leader())) {
+      round
+          .nodeChooser
+          .findLeastLoaded(site, group, current.voters())
+          .filter(round.cluster.siteNodes()::isServing)
+          .ifPresent(
+              node ->
+                  round.reassignGroup(
+                      group,
+                      current.replaceNode(current.leader(), node),
+                      Decision.Kind.REBALANCE,
+                      "run the allocator on a larger node",
+                      0));
       return;
     }
+    if (!busySites.contains(site)) {
+      return;
+    }
+    double capCores = round.cluster.getResources(current.leader()).getReplicaCapCores();
     current.voters().stream()
         .filter(
             node -> round.topology.isActive(node) && !round.cluster.suspectNodes().contains(node))
         .filter(node -> !busySites.contains(round.topology.getSiteOf(node)))
         .filter(node -> !round.cluster.getResources(node).isSaturatedByRequests())
+        .filter(node -> round.cluster.getResources(node).getReplicaCapCores() >= capCores)
         .min(Comparator.comparingDouble(node -> round.cluster.getResources(node).utilization()))
         .ifPresent(
             node ->

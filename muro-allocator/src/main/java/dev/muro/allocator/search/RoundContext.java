@@ -65,8 +65,12 @@ final class RoundContext {
     workload
         .batches()
         .forEach(batch -> newestReportSeconds.put(batch.origin(), batch.receivedAtSeconds()));
-    List<GroupWorkload> sampled = GroupWorkload.attributeWorkload(cluster, workload);
-    this.groups = histories.sparseSamples.addEarlierSamples(sampled, times);
+    this.alignment = new FamilyAlignment(cluster, histories.alignment);
+    histories.alignment = alignment;
+    List<GroupWorkload> sampled =
+        GroupWorkload.attributeWorkload(cluster, alignment.index, workload);
+    List<GroupWorkload> extended = histories.sparseSamples.addEarlierSamples(sampled, times);
+    this.groups = extended.stream().map(GroupWorkload::discountHeavySamples).toList();
     histories.cpuCurves.addRound(
         cluster,
         NodeWork.sumCores(
@@ -79,13 +83,14 @@ final class RoundContext {
         new NodeLoads(
             cluster,
             workload.profiles().isEmpty()
-                ? groups
-                : GroupWorkload.attributeWorkload(cluster, workload.applyProfiles()),
+                ? extended
+                : GroupWorkload.attributeWorkload(
+                    cluster, alignment.index, workload.applyProfiles()),
             histories.pressure);
     loads.updatePressure(times.elapsedSeconds());
     recordAnnouncedPeaks(sampled);
     this.disks = new DiskUsage(cluster, histories.fileSystems, times.elapsedSeconds());
-    this.alignment = new FamilyAlignment(cluster);
+
     this.nodeChooser =
         new NodeChooser(cluster, loads, histories.cpuCurves.getFittedCosts(), disks, alignment);
     this.copyLimits = new CopyLimits(cluster);
@@ -103,7 +108,7 @@ final class RoundContext {
     for (AllocatorPolicy.Peak peak : peaks) {
       histories.pressure.recordExpectedUtilization(
           peak.site(),
-          cluster.listResponsiveNodes(peak.site()).stream()
+          cluster.listServingNodes(peak.site()).stream()
               .mapToDouble(
                   node ->
                       curves.predictUtilization(
@@ -116,9 +121,11 @@ final class RoundContext {
     }
   }
 
-  /** Returns the keys of {@code group} under each constraint. */
+  /** Returns the keys of {@code group} under each constraint; empty if no table has one. */
   Map<PlacementConstraint, List<Span>> cutByConstraint(GroupState group) {
-    return cluster.families().cutByConstraint(group.spans());
+    return cluster.families().hasConstraints()
+        ? cluster.families().cutByConstraint(group.spans())
+        : Map.of();
   }
 
   /** Returns the constraint of {@code group}; if it has several, one of them. */
@@ -127,6 +134,10 @@ final class RoundContext {
         .filter(constraint -> !constraint.equals(PlacementConstraint.NONE))
         .findFirst()
         .orElse(PlacementConstraint.NONE);
+  }
+
+  boolean hasPeak() {
+    return topology.getSites().stream().anyMatch(histories.pressure::isAtPeak);
   }
 
   boolean hasProfile(SiteId site) {

@@ -39,6 +39,7 @@ final class SitePressure {
     private double recentUtilization;
     private double peakUtilization;
     private boolean isAtPeak;
+    private double peakSeconds;
     private double bottleneckSeconds;
     private double saturatedLeaderSeconds;
     private double secondsSinceBalancing = Double.POSITIVE_INFINITY;
@@ -57,7 +58,7 @@ final class SitePressure {
     for (SiteId id : cluster.topology().getSites()) {
       Site site = getSite(id);
       site.recentUtilization =
-          cluster.listResponsiveNodes(id).stream()
+          cluster.listServingNodes(id).stream()
               .mapToDouble(node -> cluster.getResources(node).utilization())
               .average()
               .orElse(0);
@@ -65,6 +66,7 @@ final class SitePressure {
       site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
       site.secondsSinceSpreading += elapsedSeconds;
       site.secondsSinceBalancing += elapsedSeconds;
+      site.peakSeconds = site.isAtPeak ? site.peakSeconds + elapsedSeconds : 0;
       site.isAtPeak = false;
     }
   }
@@ -89,6 +91,13 @@ final class SitePressure {
     return getSite(id).recentUtilization;
   }
 
+  /** Returns whether another site than {@code id} is at a peak that is not yet its usual load. */
+  boolean hasSurgeElsewhere(SiteId id) {
+    return !isAtPeak(id)
+        && sites.values().stream()
+            .anyMatch(site -> site.isAtPeak && site.peakSeconds < SPREAD_MEMORY_SECONDS);
+  }
+
   boolean isAtPeak(SiteId id) {
     return getSite(id).isAtPeak;
   }
@@ -103,7 +112,7 @@ final class SitePressure {
     boolean isBottleneck =
         hasClients
             && cluster.getResources(leader).isSaturatedByRequests()
-            && cluster.listResponsiveNodes(id).stream()
+            && cluster.listServingNodes(id).stream()
                 .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
     Site site = getSite(id);
     site.saturatedLeaderSeconds =

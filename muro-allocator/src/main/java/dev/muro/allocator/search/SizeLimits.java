@@ -9,7 +9,10 @@ import dev.muro.cost.PlacementCosts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides up to which size rows stay in one group, by the price of the commits that span a cut. */
@@ -90,20 +93,50 @@ final class SizeLimits {
         .orElse(-1);
   }
 
-  /** Returns the bytes of {@code group} in other column groups than the first of their tables. */
-  long sumSecondaryColumnBytes(GroupState group) {
+  /** Returns the bytes of {@code group} in the key spaces of {@code filter}. */
+  static long sumBytes(GroupState group, IntPredicate filter) {
     return group.bytesByKeySpace().entrySet().stream()
-        .filter(entry -> round.cluster.families().isSecondaryColumnGroup(entry.getKey()))
+        .filter(entry -> filter.test(entry.getKey()))
         .mapToLong(Map.Entry::getValue)
         .sum();
   }
 
+  /**
+   * Returns the keys of the archived columns of {@code group} that no request uses, if they have
+   * {@code minBytes} and the group has other keys. Otherwise empty.
+   */
+  List<Span> findUnusedColumns(GroupWorkload group, long minBytes) {
+    Families families = round.cluster.families();
+    Set<Integer> usedIds =
+        group.observations().stream().map(Observation::getKeySpaceId).collect(Collectors.toSet());
+    return findColumns(
+        group.state(), id -> families.isArchivedColumnGroup(id) && !usedIds.contains(id), minBytes);
+  }
+
+  /** The same for the key spaces of {@code filter}. */
+  List<Span> findColumns(GroupState group, IntPredicate filter, long minBytes) {
+    if (sumBytes(group, filter) < minBytes || round.cluster.holdsOnlyArchivedColumns(group)) {
+      return List.of();
+    }
+    Map<Integer, List<Span>> keySpaces = round.cluster.families().cutByKeySpace(group.spans());
+    return keySpaces.keySet().removeIf(id -> !filter.test(id))
+        ? keySpaces.values().stream().flatMap(List::stream).toList()
+        : List.of();
+  }
+
   /** Returns whether {@link SizePlanner} would leave the merged group whole for a long time. */
   boolean fitsOneGroup(GroupState target, GroupState source) {
-    boolean hasLargeColumnGroups =
-        sumSecondaryColumnBytes(target) + sumSecondaryColumnBytes(source) > MIN_LIMIT_BYTES / 4;
+    IntPredicate isArchived = round.cluster.families()::isArchivedColumnGroup;
+    // Every later move of the other rows would copy those columns too.
+    boolean hasLargeColumns =
+        sumBytes(target, isArchived) + sumBytes(source, isArchived)
+            > BulkLoadPlanner.MAX_MOVED_BYTES / 2;
+    if (hasLargeColumns
+        && round.cluster.holdsOnlyArchivedColumns(source)
+        && !round.loads.getWorkload(source).traffic().isSignificant()) {
+      return false;
+    }
     return target.sizeBytes() + source.sizeBytes()
-        < MERGED_FRACTION
-            * (hasLargeColumnGroups ? MIN_LIMIT_BYTES : computeLimitBytes(target, false));
+        < MERGED_FRACTION * (hasLargeColumns ? MIN_LIMIT_BYTES : computeLimitBytes(target, false));
   }
 }

@@ -8,7 +8,6 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -159,13 +158,12 @@ final class SizePlanner {
         workload.observations().stream()
             .map(observation -> families.getUnitId(observation.getKeySpaceId()))
             .collect(Collectors.toSet());
-    List<Integer> columnIds =
-        keySpaces.keySet().stream().filter(families::isSecondaryColumnGroup).toList();
-    if (columnIds.size() < keySpaces.size()
-        && limits.sumSecondaryColumnBytes(group) >= minPartBytes
-        && (exceedsLimit || Collections.disjoint(usedIds, columnIds))) {
-      keySpaces.keySet().retainAll(columnIds);
-      return List.of(keySpaces.values().stream().flatMap(List::stream).toList());
+    List<Span> columns = limits.findUnusedColumns(workload, minPartBytes);
+    if (columns.isEmpty() && exceedsLimit) {
+      columns = limits.findColumns(group, families::isSecondaryColumnGroup, minPartBytes);
+    }
+    if (!columns.isEmpty()) {
+      return List.of(columns);
     }
     if (!exceedsLimit) {
       return List.of();
@@ -218,10 +216,10 @@ final class SizePlanner {
     NodeId target =
         Stream.concat(Stream.of(leaderSite), search.listByDistance(leaderSite).stream())
             .filter(site -> maySpreadAcrossSites || site.equals(leaderSite))
-            .flatMap(site -> round.cluster.listResponsiveNodes(site).stream())
+            .flatMap(site -> round.cluster.listServingNodes(site).stream())
             .filter(node -> round.disks.hasFreeSpace(node, group.sizeBytes()))
             .min(
-                Comparator.comparingInt(this::getLedGroupCount)
+                Comparator.comparingDouble((NodeId node) -> computeLeaderLoad(node, 1))
                     .thenComparingInt(
                         node ->
                             favorsLoader
@@ -229,7 +227,7 @@ final class SizePlanner {
                                 ? 0
                                 : countOtherCopies(node, group)))
             .orElse(leader);
-    if (getLedGroupCount(target) + 1 >= getLedGroupCount(leader)) {
+    if (computeLeaderLoad(target, 1) >= computeLeaderLoad(leader, 0)) {
       return;
     }
     Assignment assignment =
@@ -267,7 +265,7 @@ final class SizePlanner {
                     Stream.of(voter),
                     round
                         .cluster
-                        .listResponsiveNodes(round.topology.getSiteOf(voter))
+                        .listServingNodes(round.topology.getSiteOf(voter))
                         .reversed()
                         .stream()
                         .filter(node -> !voters.contains(node))
@@ -288,7 +286,9 @@ final class SizePlanner {
     assignment.voters().forEach(node -> copyCounts.merge(node, count, Integer::sum));
   }
 
-  private int getLedGroupCount(NodeId node) {
-    return ledGroupCounts.getOrDefault(node, 0);
+  /** Returns the groups that {@code node} leads per core, with {@code addedCount} further ones. */
+  private double computeLeaderLoad(NodeId node, int addedCount) {
+    return (ledGroupCounts.getOrDefault(node, 0) + addedCount)
+        / round.cluster.getResources(node).getReplicaCapCores();
   }
 }

@@ -129,11 +129,12 @@ record Traffic(
   }
 
   /**
-   * Returns this traffic without the other sites than a dominant {@code home}, if their samples are
-   * too few to show rates.
+   * Returns this traffic without the other sites than a dominant one, if their samples are too few
+   * to show rates.
    */
-  Traffic removeRareOrigins(SiteId home) {
-    return sampleCount <= 2 * MIN_SAMPLE_COUNT && isDominatedBy(home)
+  Traffic removeRareOrigins() {
+    SiteId home = findHomeSite().orElse(null);
+    return sampleCount <= 2 * MIN_SAMPLE_COUNT && home != null && isDominatedBy(home)
         ? new Traffic(
             demands.stream().filter(demand -> demand.origin().equals(home)).toList(),
             hotRowDemands,

@@ -17,6 +17,10 @@ final class SyntheticBank {
   static final int ACCOUNTS = 11;
   static final int HISTORY = 12;
   static final int ARCHIVE = 13;
+
+  /** The documents of the present month's slice. */
+  static final int NEW_DOCUMENTS = 14;
+
   static final int PRODUCTS = 20;
   static final int ACCOUNT_INDEX = 30;
   static final List<Family> FAMILIES =
@@ -27,6 +31,8 @@ final class SyntheticBank {
 
   private static final int CUSTOMERS_PER_REGION = 20_000;
   private static final int COMMIT_ROUND = -1;
+
+  boolean writesDocuments;
 
   private final Random random;
   private final int regionCount;
@@ -98,6 +104,10 @@ final class SyntheticBank {
     accesses.add(new KeyAccess(account, Kind.LOCKING_READ, round, 300));
     accesses.add(new KeyAccess(account, Kind.WRITE, COMMIT_ROUND, 300));
     accesses.add(new KeyAccess(history, Kind.WRITE, COMMIT_ROUND, 100));
+    if (writesDocuments) {
+      Bytes document = StorageKeys.createKey(NEW_DOCUMENTS, StorageKeys.getSuffix(history));
+      accesses.add(new KeyAccess(document, Kind.WRITE, COMMIT_ROUND, 2_800));
+    }
   }
 
   private int drawRegion(int home, double remoteProbability) {

@@ -54,7 +54,12 @@ final class SyntheticCluster {
   record Source(int site, double operationsPerSecond, Supplier<OperationSample> generator) {}
 
   /** A decision and the virtual times at which it starts and finishes. */
-  record Move(Decision decision, int startSecond, int finishSecond, long copiedBytes) {
+  record Move(
+      Decision decision,
+      int startSecond,
+      int finishSecond,
+      long copiedBytes,
+      List<NodeId> receivers) {
     @Override
     public String toString() {
       return "%n%d-%d s, %d bytes, %s %s: %s"
@@ -162,7 +167,13 @@ final class SyntheticCluster {
 
   /** Silences {@code site}. The voter farthest from it takes over each group that it led. */
   void loseSite(SiteId site) {
-    silentNodes.addAll(topology.getNodesOf(site));
+    loseNodes(topology.getNodesOf(site));
+  }
+
+  /** The same for some {@code nodes} of one site. */
+  void loseNodes(List<NodeId> nodes) {
+    SiteId site = topology.getSiteOf(nodes.getFirst());
+    silentNodes.addAll(nodes);
     for (Move move : List.copyOf(runningMoves)) {
       if (move.decision().action() instanceof Action.Reassign(Assignment target)
           && silentNodes.contains(target.leader())) {
@@ -199,8 +210,35 @@ final class SyntheticCluster {
     getGroups().forEach(group -> putGroup(group.id(), group.spans(), group.assignment()));
   }
 
+  /** Adds empty key spaces to the family of the regions, as slices do. */
+  void addKeySpaces(IntStream keySpaceIds) {
+    List<Family> extended = new ArrayList<>(families);
+    Family regions = families.getFirst();
+    extended.set(
+        0,
+        new Family(
+            regions.name(),
+            Stream.concat(regions.keySpaceIds().stream(), keySpaceIds.boxed()).toList()));
+    families = extended;
+  }
+
+  /** Makes the archive a column group of documents, beside that of the present month. */
+  void useDocuments() {
+    addKeySpaces(IntStream.of(SyntheticBank.NEW_DOCUMENTS));
+    secondaryColumnGroupIds = Set.of(SyntheticBank.ARCHIVE, SyntheticBank.NEW_DOCUMENTS);
+  }
+
   void restoreSites() {
     silentNodes.clear();
+  }
+
+  String describeMoves(List<Move> selected) {
+    return "%d groups, %d moves, %d MB"
+            .formatted(
+                groups.size(),
+                selected.size(),
+                selected.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000)
+        + (Boolean.getBoolean("muro.printsMoves") ? selected : "");
   }
 
   List<GroupState> getGroups() {
@@ -329,15 +367,16 @@ final class SyntheticCluster {
 
   private void startMove(Decision decision) {
     GroupState group = groups.get(decision.groupId());
-    long copiedBytes = 0;
-    if (decision.action() instanceof Action.Reassign(Assignment target)) {
-      List<NodeId> voters = group.assignment().voters();
-      copiedBytes =
-          group.sizeBytes() * target.voters().stream().filter(n -> !voters.contains(n)).count();
-    }
+    List<NodeId> receivers =
+        decision.action() instanceof Action.Reassign(Assignment target)
+            ? target.voters().stream()
+                .filter(node -> !group.assignment().voters().contains(node))
+                .toList()
+            : List.of();
+    long copiedBytes = group.sizeBytes() * receivers.size();
     int finishSecond = nowSecond + 1 + (int) (copiedBytes / copyBytesPerSecond);
     decision.listGroups().forEach(id -> pendingMoves.put(id, decision.action()));
-    moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes));
+    moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes, receivers));
     runningMoves.add(moves.getLast());
     if (decision.action() instanceof Action.Reassign(Assignment target)) {
       Set<NodeId> former = formerVoters.computeIfAbsent(group.id(), _ -> new HashSet<>());
@@ -393,7 +432,7 @@ final class SyntheticCluster {
             new Action.Split(List.of(spans)),
             "forced",
             0);
-    applyMove(new Move(decision, nowSecond, nowSecond, 0));
+    applyMove(new Move(decision, nowSecond, nowSecond, 0, List.of()));
   }
 
   /** Replaces the search, as a failover of the allocator does. */
@@ -405,6 +444,7 @@ final class SyntheticCluster {
 
   ClusterState describeCluster() {
     Families index = new Families(families, constraints, rewrittenSpans, secondaryColumnGroupIds);
+    index.addOpenKeySpaces(List.of(SyntheticBank.NEW_DOCUMENTS));
     maxCommitSeconds.forEach((id, seconds) -> index.limitCommits(List.of(id), seconds));
     return new ClusterState(
         topology,
@@ -438,13 +478,14 @@ final class SyntheticCluster {
   }
 
   private void generateStoredKeys() {
+    double accountShare = archiveShare > 0.99 ? (1 - archiveShare) / 4 : 0.01;
     List<SizeSample> samples = new ArrayList<>();
     Map<Integer, Double> shares =
         Map.of(
             SyntheticBank.ACCOUNTS,
-            0.01,
+            accountShare,
             SyntheticBank.HISTORY,
-            0.99 - archiveShare,
+            1 - accountShare - archiveShare,
             SyntheticBank.ARCHIVE,
             archiveShare);
     for (long region = 0; region < siteCount; region++) {

@@ -144,4 +144,16 @@ abstract class SyntheticClusterTestBase {
                             source.generator().get().accesses().stream().filter(isKept).toList())))
         .toList();
   }
+
+  /** Loads each region through its site, doubling it every 30 s up to {@code regionBytes}. */
+  void runLoad(long regionBytes) {
+    List<Source> loaders =
+        IntStream.range(0, cluster.network.getSites().size())
+            .mapToObj(site -> new Source(site, 2, () -> bank.drawBulkWrite(site)))
+            .toList();
+    for (long bytes = 5_000_000; bytes < 2 * regionBytes; bytes *= 2) {
+      cluster.setRegionBytes(Math.min(bytes, regionBytes));
+      cluster.run(30, loaders);
+    }
+  }
 }
