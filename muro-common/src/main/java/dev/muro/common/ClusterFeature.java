@@ -27,7 +27,8 @@ public enum ClusterFeature {
   SITE_ROUNDS(10, "one answer of a site for the timestamps of all its leaders"),
   PACKED_HINTS(10, "packed hint segments, and their copies on all nodes of a site"),
   STAGED_PARTS(
-      10, "staged deltas, conditions and reads, and staged writes that lock only their keys");
+      10, "staged deltas, conditions and reads, and staged writes that lock only their keys"),
+  LOAD_RESERVATIONS(10, "a reservation before a large commit");
 
   private final int protocolVersion;
   private final String description;

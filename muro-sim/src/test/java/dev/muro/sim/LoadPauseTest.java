@@ -2,6 +2,7 @@ package dev.muro.sim;
 
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
 import static dev.muro.sim.KvCluster.getNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,30 +15,91 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadPauseTest {
-  @Test
-  void largeCommitDoesNotWaitForASlowMove() {
-    BankFixture fixture = new BankFixture(1);
-    KvCluster cluster = fixture.cluster;
+  private static final int LARGE_ROW_COUNT = 1000;
+  private static final int LARGE_ROW_BYTES = 500;
+
+  private final BankFixture fixture = new BankFixture(1);
+  private final KvCluster cluster = fixture.cluster;
+  private long sentCommitBytes;
+
+  @BeforeEach
+  void startSlowMove() {
     GroupAdmin admin = cluster.getAdmin(HOME_LEADER);
     List<NodeId> voters = List.of(HOME_LEADER, getNode(1, 0), getNode(3, 1));
     // The move waits for its snapshot, while all current voters remain reachable.
-    cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.SNAPSHOT);
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, destination, service, message) -> {
+              if (source.equals(HOME_NEIGHBOR) && destination.equals(HOME_LEADER)) {
+                sentCommitBytes += message.length();
+              }
+              return service == Service.SNAPSHOT;
+            });
     admin.changeReplicas(fixture.homeGroup, GroupAdmin.ANY_GENERATION, voters);
     cluster.runFor(Duration.ofMillis(100));
+  }
 
-    KvTransaction transaction =
-        cluster.getClient(HOME_LEADER).begin(KvClient.ANY_SCHEMA_VERSION, null);
-    for (int row = 0; row < 513; row++) {
-      transaction.put(BankKeys.encodeLedgerKey(HOME_ACCOUNT, row), Bytes.of(1));
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {1, LARGE_ROW_BYTES})
+  void largeCommitDoesNotWaitForASlowMove(int rowBytes) {
+    KvTransaction transaction = writeRows(HOME_LEADER, 0, 513, rowBytes);
     long startNanos = cluster.getNowNanos();
     cluster.await(transaction.commit());
 
     assertThat(Duration.ofNanos(cluster.getNowNanos() - startNanos))
         .as("virtual commit duration")
         .isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void waitingLoadsAreSentOnce() {
+    int commitCount = 12;
+
+    List<CompletableFuture<Long>> commits =
+        IntStream.range(0, commitCount)
+            .mapToObj(
+                index ->
+                    writeRows(
+                        HOME_NEIGHBOR, index * LARGE_ROW_COUNT, LARGE_ROW_COUNT, LARGE_ROW_BYTES))
+            .map(KvTransaction::commit)
+            .toList();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(commits).anyMatch(Future::isDone).anyMatch(commit -> !commit.isDone());
+    commits.forEach(cluster::await);
+
+    long rowBytes = (long) commitCount * LARGE_ROW_COUNT * LARGE_ROW_BYTES;
+    assertThat(sentCommitBytes).isBetween(rowBytes, rowBytes * 11 / 10);
+  }
+
+  @Test
+  void cancelledLoadEndsItsWaitAndWritesNothing() {
+    KvTransaction transaction = writeRows(HOME_NEIGHBOR, 0, LARGE_ROW_COUNT, LARGE_ROW_BYTES);
+    CompletableFuture<Long> commit = transaction.commit();
+    cluster.runFor(Duration.ofMillis(100));
+
+    transaction.cancel();
+    cluster.runFor(Duration.ofMillis(10));
+
+    assertThat(commit).isCompletedExceptionally();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(sentCommitBytes).isLessThan(LARGE_ROW_COUNT * LARGE_ROW_BYTES);
+  }
+
+  private KvTransaction writeRows(NodeId gateway, int firstRow, int rowCount, int rowBytes) {
+    KvTransaction transaction = cluster.getClient(gateway).begin(KvClient.ANY_SCHEMA_VERSION, null);
+    for (int row = firstRow; row < firstRow + rowCount; row++) {
+      transaction.put(BankKeys.encodeLedgerKey(HOME_ACCOUNT, row), Bytes.wrap(new byte[rowBytes]));
+    }
+    return transaction;
   }
 }

@@ -60,7 +60,8 @@ public final class FirstLoadLayout {
   /** Covers a few wide-area round trips. */
   private static final Duration MIN_LOCK_TIMEOUT = Duration.ofMillis(500);
 
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int MIN_ATTEMPT_COUNT = 4;
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
   private static final Set<SqlState> TRANSIENT_STATES =
       Set.of(SqlState.SERIALIZATION_FAILURE, SqlState.CANNOT_CONNECT_NOW);
 
@@ -123,6 +124,7 @@ public final class FirstLoadLayout {
     try {
       LayoutPolicy policy =
           callWithRetries(
+              table,
               () ->
                   !table.layout().isFragmented() && !table.isBeingRewritten() && isEmpty(table)
                       ? Futures.await(policySource.get())
@@ -240,6 +242,7 @@ public final class FirstLoadLayout {
                 LOCK_TIMEOUT.minusNanos(environment.clock().getMonotonicNanos() - startNanos)));
     var _ =
         callWithRetries(
+            table,
             () -> {
               store.refreshCache();
               if (isRewriting(table.name())
@@ -253,16 +256,26 @@ public final class FirstLoadLayout {
             });
   }
 
-  /** Groups are split and moved while the table's parents are loaded. */
-  private static <T> T callWithRetries(Supplier<T> attempt) {
+  /**
+   * Groups are split and moved while the parents of {@code table} are loaded, on saturated nodes.
+   * Only an outage ends the attempts early, since a load in the old layout decides for all others.
+   */
+  private <T> T callWithRetries(TableDescriptor table, Supplier<T> attempt) {
+    long deadlineNanos = environment.clock().getMonotonicNanos() + RETRY_TIMEOUT.toNanos();
     for (int attemptCount = 1; ; attemptCount++) {
       try {
         return attempt.get();
       } catch (MuroException e) {
         CancellationScope.checkCancellation();
-        if (attemptCount == MAX_ATTEMPT_COUNT || !TRANSIENT_STATES.contains(e.getSqlState())) {
+        boolean mayRetry =
+            attemptCount < MIN_ATTEMPT_COUNT
+                || (environment.clock().getMonotonicNanos() < deadlineNanos
+                    && store.reachesSystemGroup()
+                    && store.reachesMajorities(table.getClusteredIndex().getSpan()));
+        if (!mayRetry || !TRANSIENT_STATES.contains(e.getSqlState())) {
           throw e;
         }
+        Timers.sleepFor(environment, POLL_INTERVAL);
       }
     }
   }

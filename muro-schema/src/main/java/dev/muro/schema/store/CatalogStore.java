@@ -17,7 +17,6 @@ import dev.muro.common.ClusterFeature;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
@@ -424,8 +423,15 @@ public final class CatalogStore {
    * Returns whether this node has connections to a majority of the system group. Does not block.
    */
   public boolean reachesSystemGroup() {
-    List<NodeId> voters = directory.getLayout().locateKey(SystemKeys.CATALOG).descriptor().voters();
-    return voters.stream().filter(transport::isReachable).count() > voters.size() / 2;
+    return reachesMajorities(Span.ofKey(SystemKeys.CATALOG));
+  }
+
+  /** The same for all groups of {@code span}. */
+  public boolean reachesMajorities(Span span) {
+    return directory.getLayout().partitionSpan(span).stream()
+        .map(segment -> segment.route().descriptor().voters())
+        .allMatch(
+            voters -> voters.stream().filter(transport::isReachable).count() > voters.size() / 2);
   }
 
   /** Fails with 57P03 unless the system group can commit. */

@@ -10,12 +10,15 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.CommitWindows;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.routing.LoadReserver;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  *         -> Locking     the transaction has spilled writes, or holds locks and has large scans
  *         -> Locking     it has explicit locks, which a blocked vote would release; then as below
  *         -> Validating  it only read some groups, and may use their read leases
+ *         -> Reserving   it is large, and a leader may be busy; then as above, also in a retry
  * Validating -> Voting   without the groups that a lease has validated
  * Locking -> Staging     it has spilled writes
  *         -> Voting      otherwise
@@ -68,6 +72,9 @@ final class CommitCoordinator {
   /** Waits for the locks without a prepare, which would block snapshot reads. */
   private record Locking() implements State {}
 
+  /** Waits until the leaders of its large parts have room for them. */
+  private record Reserving() implements State {}
+
   private record Validating() implements State {}
 
   private record Staging(StagingAttempt attempt) implements State {}
@@ -89,6 +96,7 @@ final class CommitCoordinator {
   private State state = new Created();
   private int attemptCount = 1;
   private long votingStartNanos;
+  private long reservingStartNanos;
   private int blockedCount;
   private boolean validatesAfterLocking;
 
@@ -116,6 +124,57 @@ final class CommitCoordinator {
 
   /** Starts the commit and returns its timestamp. Only its first attempt {@code usesLeases}. */
   CompletableFuture<Long> start(boolean usesLeases) {
+    enterReserving(() -> startFirstAttempt(usesLeases));
+    return result;
+  }
+
+  private void enterReserving(Runnable nextStep) {
+    if (spill == null && LoadReserver.isLarge(whole.writes())) {
+      reservingStartNanos = gateway.node().getMonotonicNanos();
+      reserveLoads(gateway.node().getClock().getTimestamp(), nextStep);
+    } else {
+      nextStep.run();
+    }
+  }
+
+  private void reserveLoads(long startTimestamp, Runnable nextStep) {
+    List<Request.ReserveLoad> requests =
+        gateway
+            .node()
+            .getLoadReserver()
+            .listRequests(whole.writes(), () -> owner.getContender().id(), startTimestamp);
+    if (requests.isEmpty()) {
+      nextStep.run();
+      return;
+    }
+    state = new Reserving();
+    List<Response> answers = new ArrayList<>();
+    for (Request.ReserveLoad request : requests) {
+      gateway
+          .caller()
+          .callGroup(
+              request,
+              CallOptions.DEFAULT.withCancellation(() -> !(state instanceof Reserving)),
+              gateway.deadline(),
+              answer -> {
+                answers.add(answer);
+                if (!(state instanceof Reserving)) {
+                  return;
+                }
+                if (!(answer instanceof Response.Done || answer instanceof Response.WrongGroup)) {
+                  finishWithFailure(gateway.toException(request.group(), answer));
+                } else if (answers.size() == requests.size()) {
+                  if (answers.stream().allMatch(Response.Done.class::isInstance)) {
+                    nextStep.run();
+                  } else {
+                    reserveLoads(startTimestamp, nextStep);
+                  }
+                }
+              });
+    }
+  }
+
+  private void startFirstAttempt(boolean usesLeases) {
     if (spill == null && !owner.getExplicitLocks().isEmpty()) {
       startUnderExplicitLocks(usesLeases);
     } else if (spill == null && needsEarlyValidation()) {
@@ -129,7 +188,6 @@ final class CommitCoordinator {
     } else {
       startAttempt();
     }
-    return result;
   }
 
   /** Continues the unanswered attempt {@code id} in {@code group}, and returns the timestamp. */
@@ -176,7 +234,7 @@ final class CommitCoordinator {
   /** Ends the current wait. Call it after {@code cancelled} has become true. */
   void handleCancellation() {
     switch (state) {
-      case Locking _, Validating _, Refusing _ ->
+      case Reserving _, Locking _, Validating _, Refusing _ ->
           finishWithFailure(LockingSession.createCancellation());
       case Staging(StagingAttempt attempt) -> attempt.cancel();
       case Voting(CommitAttempt attempt) -> attempt.cancel();
@@ -297,6 +355,15 @@ final class CommitCoordinator {
     attempt.start(
         (group, outcome) -> {
           releaseWindows.run();
+          if (spill == null && LoadReserver.isLarge(whole.writes())) {
+            gateway
+                .node()
+                .getLoadReserver()
+                .recordCommit(
+                    attempt.getGroups(),
+                    outcome instanceof Response.Committed,
+                    gateway.node().getMonotonicNanos() - reservingStartNanos);
+          }
           if (outcome instanceof Response.Overloaded) {
             windows.recordRefusal(group, gateway.node().getMonotonicNanos());
           }
@@ -364,7 +431,8 @@ final class CommitCoordinator {
             && readSet.findSpeculativeRead() == null
             && owner.getExplicitLocks().isEmpty();
     switch (outcome) {
-      case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
+      case Response.Refused _, Response.WrongGroup _ when mayRetry ->
+          enterReserving(this::startAttempt);
       case Response.Blocked _ when mayRetry -> {
         owner.shortenLockTimeout(gateway.node().getMonotonicNanos() - votingStartNanos);
         enterLocking(selectAwaitedPart(group));

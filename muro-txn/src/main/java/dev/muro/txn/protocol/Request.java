@@ -494,4 +494,25 @@ public sealed interface Request {
       return List.of(span.toRange());
     }
   }
+
+  /**
+   * Waits until the leader has room for a large commit of {@code transaction}, which a wait at the
+   * leader would send again and again. The answer is only advice.
+   *
+   * @param key one of the commit's keys in the group
+   * @param startTimestamp when the commit began to wait
+   */
+  record ReserveLoad(
+      GroupId group,
+      Bytes key,
+      TransactionId transaction,
+      long startTimestamp,
+      int writeCount,
+      long sizeBytes)
+      implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return List.of(KeyRange.ofKey(key));
+    }
+  }
 }

@@ -51,7 +51,7 @@ public record CallOptions(
           () -> false);
 
   /** A larger commit takes over 20 ms on the slowest link. */
-  private static final long MAX_FOREGROUND_COMMIT_BYTES = 256 << 10;
+  static final long MAX_FOREGROUND_COMMIT_BYTES = 256 << 10;
 
   /** Keeps large commits off the connection on which small requests would time out behind them. */
   TrafficClass selectTrafficClass(Request request) {

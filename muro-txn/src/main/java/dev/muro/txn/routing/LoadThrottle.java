@@ -1,10 +1,14 @@
 package dev.muro.txn.routing;
 
+import dev.muro.common.GroupId;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Spaces the large commits of all groups of a node. Each takes the node loop for tens of
@@ -27,8 +31,23 @@ public final class LoadThrottle {
   /** Bounds the gap that follows a pause of the process. */
   private static final long MAX_GAP_NANOS = 100 * Timeouts.MILLISECOND;
 
-  /** A pause admits 5,000 writes a second, which delay no split or move. */
-  private static final long PAUSED_WRITE_NANOS = Timeouts.MILLISECOND / 5;
+  /** A write takes about as long as this many bytes. */
+  private static final long BYTES_PER_WRITE = 400;
+
+  /** A pause admits 2 MB or 5,000 writes a second, which delay no split or move. */
+  private static final long PAUSED_NANOS_PER_BYTE = 500;
+
+  /** The commits that may be on their way. The node serves that many within one hold. */
+  private static final long MAX_RESERVED_BYTES = 16 << 20;
+
+  /** Covers the answer's trip and that of the commit, which is not sent after a failure. */
+  private static final long RESERVATION_TIMEOUT_NANOS = 1500 * Timeouts.MILLISECOND;
+
+  private record ReservationKey(GroupId group, TransactionId transaction) {}
+
+  private record Reservation(long weightBytes, long expiryNanos) {}
+
+  private final Map<ReservationKey, Reservation> reservations = new HashMap<>();
 
   private final long maxDebtNanos;
   private long nextStartNanos = Long.MIN_VALUE;
@@ -57,8 +76,36 @@ public final class LoadThrottle {
     return nowNanos >= nextPausedStartNanos;
   }
 
-  public void recordCommitInPause(long nowNanos, int writeCount) {
-    nextPausedStartNanos = nowNanos + writeCount * PAUSED_WRITE_NANOS;
+  public void recordCommitInPause(long nowNanos, int writeCount, long sizeBytes) {
+    nextPausedStartNanos =
+        nowNanos + computeWeightBytes(writeCount, sizeBytes) * PAUSED_NANOS_PER_BYTE;
+  }
+
+  private static long computeWeightBytes(int writeCount, long sizeBytes) {
+    return Math.max(sizeBytes, writeCount * BYTES_PER_WRITE);
+  }
+
+  public boolean hasRoomForReservation(long nowNanos) {
+    reservations.values().removeIf(reservation -> reservation.expiryNanos() <= nowNanos);
+    return reservations.values().stream().mapToLong(Reservation::weightBytes).sum()
+        < MAX_RESERVED_BYTES;
+  }
+
+  public void addReservation(Request.ReserveLoad request, long nowNanos) {
+    reservations.put(
+        new ReservationKey(request.group(), request.transaction()),
+        new Reservation(
+            computeWeightBytes(request.writeCount(), request.sizeBytes()),
+            nowNanos + RESERVATION_TIMEOUT_NANOS));
+  }
+
+  public boolean hasReservation(GroupId group, TransactionId transaction) {
+    return reservations.containsKey(new ReservationKey(group, transaction));
+  }
+
+  /** Returns whether there was one. */
+  public boolean removeReservation(GroupId group, TransactionId transaction) {
+    return reservations.remove(new ReservationKey(group, transaction)) != null;
   }
 
   public boolean mayStart(long nowNanos) {

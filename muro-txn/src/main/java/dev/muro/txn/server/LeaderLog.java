@@ -364,7 +364,10 @@ public final class LeaderLog {
 
   /** As above, and a large entry with {@code writes} also waits for a slow voter. */
   public boolean hasCapacity(List<Write> writes) {
-    long sizeBytes = SortedWrites.computeSizeBytes(writes);
+    return hasCapacity(SortedWrites.computeSizeBytes(writes));
+  }
+
+  private boolean hasCapacity(long sizeBytes) {
     if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES
         || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES && group.replica().hasBulkCapacity())) {
       return hasCapacity();
@@ -374,9 +377,9 @@ public final class LeaderLog {
   }
 
   /** As above for an entry of a load, which also waits while the group is throttled. */
-  public boolean hasLoadCapacity(List<Write> writes) {
+  public boolean hasLoadCapacity(long sizeBytes) {
     if (group.replica().getLoadCapacity() != LoadCapacity.THROTTLED) {
-      return hasCapacity(writes);
+      return hasCapacity(sizeBytes);
     }
     scheduleCapacityPoll();
     return false;

@@ -15,7 +15,6 @@ import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.LoadThrottle;
@@ -43,8 +42,6 @@ public final class CommitService {
   /** A larger commit counts against the disk budget, also if it has few writes. */
   private static final int MAX_SMALL_COMMIT_BYTES = 256 << 10;
 
-  private static final long MAX_BLOCKING_PAUSE_NANOS = 2 * Timeouts.HOLD_NANOS;
-
   private final GroupContext group;
   private final NodeServices node;
   private final LeaderGate gate;
@@ -57,6 +54,7 @@ public final class CommitService {
   private final LockWaiter waiter;
   private final DeltaAdmission admission;
   private final StagingService staging;
+  private final LoadAdmission loads;
   private final Runnable wakeListener;
 
   /**
@@ -81,6 +79,7 @@ public final class CommitService {
     this.leases = leases;
     this.advancer = advancer;
     this.staging = staging;
+    loads = new LoadAdmission(group, log);
     wakeListener = group.waitList()::wakeWaiters;
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, log, prepares);
@@ -89,7 +88,6 @@ public final class CommitService {
   }
 
   public void commit(Request.Commit request, Call call) {
-    List<Write> writes = request.part().writes();
     SmallCommit small =
         request.participants().isEmpty() && locks.findHolder(request.id().transaction()) == null
             ? SmallCommit.tryCreate(request.part())
@@ -99,16 +97,15 @@ public final class CommitService {
     }
     if (!LoadThrottle.isLoad(request)) {
       commit(request, List.of(), call);
-    } else if (mayStartLoad(request) || prepares.isRefused(request.id())) {
-      long startNanos = node.getMonotonicNanos();
-      if (group.replica().areLoadsPaused() || group.replica().areAllLoadsPaused()) {
-        node.getLoadThrottle().recordCommitInPause(startNanos, writes.size());
-      }
-      commit(request, List.of(), call);
-      node.getLoadThrottle().recordCommit(startNanos, node.getMonotonicNanos());
+    } else if (loads.mayStartCommit(request) || prepares.isRefused(request.id())) {
+      loads.runCommit(request, () -> commit(request, List.of(), call));
     } else {
-      holdCommit(request, call, () -> mayStartLoad(request));
+      holdCommit(request, call, () -> loads.mayStartCommit(request));
     }
+  }
+
+  public void reserveLoad(Request.ReserveLoad request, Call call) {
+    loads.reserveLoad(request, call);
   }
 
   /**
@@ -137,23 +134,6 @@ public final class CommitService {
     long timestamp = node.getClock().nextTimestamp();
     return timestamp <= request.maxTimestamp()
         && appendCommit(request.id(), timestamp, writes, results, rows, call);
-  }
-
-  private boolean mayStartLoad(Request.Commit request) {
-    // Its locks, and the prepares of its other participants, block others for as long as it waits.
-    boolean blocksOthers = request.participants().size() > 1 || !request.part().reads().isEmpty();
-    boolean isOverdue =
-        node.getClock().getTimestamp() - request.id().startTimestamp() >= MAX_BLOCKING_PAUSE_NANOS;
-    boolean isPaused =
-        (group.replica().areLoadsPaused() && !(blocksOthers && isOverdue))
-            || group.replica().areAllLoadsPaused();
-    if ((isPaused
-            && !(isOverdue && node.getLoadThrottle().mayStartInPause(node.getMonotonicNanos())))
-        || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
-      log.scheduleCapacityPoll();
-      return false;
-    }
-    return log.hasLoadCapacity(request.part().writes());
   }
 
   /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */

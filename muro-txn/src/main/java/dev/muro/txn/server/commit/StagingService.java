@@ -207,7 +207,7 @@ public final class StagingService {
         () ->
             !gate.overlapsDrain(ranges)
                 && !barrier.blocksRequest(request, node.getMonotonicNanos())
-                && log.hasLoadCapacity(writes);
+                && log.hasLoadCapacity(SortedWrites.computeSizeBytes(writes));
     if (admissible.getAsBoolean()) {
       return true;
     }
