@@ -1,5 +1,8 @@
 package dev.muro.backup;
 
+import dev.muro.jobs.StallPolicy;
+import dev.muro.txn.api.ChangeSource;
+
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.common.ClusterTopology;
@@ -31,6 +34,7 @@ public record BackupContext(
     GroupDirectory directory,
     GroupAdmin admin,
     JobService jobs,
+    ChangeSource changes,
     LocationThreads locationThreads,
     SecretCipher secrets,
     StallPolicy stalls) {

@@ -1,5 +1,6 @@
 package dev.muro.backup;
 
+import dev.muro.jobs.StallPolicy;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
@@ -42,7 +43,7 @@ final class BackupRun {
    * A job for which a client waits fails after this long without progress. An archive continues,
    * and from then on is subject to the {@link StallPolicy}.
    */
-  static final Duration MAX_STALL = Duration.ofMinutes(15);
+  static final Duration MAX_STALL = StallPolicy.MIN_RETENTION;
 
   /**
    * The progress of a job.

@@ -45,12 +45,12 @@ public final class BackupService {
   private final VersionPin pin;
   private final RestoreJob restores;
 
-  /** Lets this node own the jobs and work for them. {@code tracker} must observe its store. */
-  public BackupService(BackupContext node, ChangeTracker tracker, Executor taskExecutor) {
+  /** Lets this node own the jobs and work for them. */
+  public BackupService(BackupContext node,  Executor taskExecutor) {
     this.node = node;
     jobs = node.jobs();
     pin = new VersionPin(node);
-    TaskService tasks = new TaskService(node, tracker, taskExecutor);
+    TaskService tasks = new TaskService(node, taskExecutor);
     jobs.registerType(SNAPSHOT_KIND, new BackupJob(node, tasks, pin, false));
     jobs.registerType(ARCHIVE_KIND, new BackupJob(node, tasks, pin, true));
     restores = new RestoreJob(node, tasks);

@@ -1,5 +1,8 @@
 package dev.muro.backup;
 
+import dev.muro.storage.mvcc.ChangeScan;
+import dev.muro.txn.api.ChangeView;
+
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
 import dev.muro.common.Bytes;
@@ -37,7 +40,7 @@ final class SpanExporter {
   private final BackupContext context;
   private final BackupRepository repository;
   private final BackupTask.Export task;
-  private final ChangeTracker tracker;
+  
   private final long endNanos;
   private final List<DataFile> files = new ArrayList<>();
   private final BytesWriter content = new BytesWriter();
@@ -49,29 +52,28 @@ final class SpanExporter {
   SpanExporter(
       BackupContext context,
       BackupRepository repository,
-      BackupTask.Export task,
-      ChangeTracker nodeTracker) {
+      BackupTask.Export task) {
     this.context = context;
     this.repository = repository;
     this.task = task;
-    tracker = task.tracksChanges() ? nodeTracker : new ChangeTracker();
+    
     endNanos = context.getNowNanos() + STEP_NANOS;
   }
 
   BackupTask.Result exportSpans() {
-    tracker.enterRound(task.afterTimestamp(), task.timestamp());
+    
     List<Span> exportedSpans = new ArrayList<>();
     try (KvSnapshot snapshot = context.openSnapshot(task.timestamp())) {
       snapshot.prepareLocalViews(task.spans());
       for (Span span : task.spans()) {
         if (exportedSpans.isEmpty() || context.getNowNanos() < endNanos) {
-          Bytes end = exportPrefix(snapshot, span);
+          Bytes end = task.afterTimestamp() == 0 ? exportValues(snapshot, span) : exportChanges(span);
           if (!end.equals(span.start())) {
             exportedSpans.add(new Span(span.start(), end));
           }
         }
       }
-    } catch (SnapshotTooOldException _) {
+    } catch (SnapshotTooOldException | ExportScheduler.VersionsCollectedException _) {
       return new BackupTask.Result(List.of(), List.of(), true);
     }
     finishFile();
@@ -79,59 +81,63 @@ final class SpanExporter {
   }
 
   /** Returns the end of the exported prefix of {@code span}. */
-  private Bytes exportPrefix(KvSnapshot snapshot, Span span) {
-    Bytes end = span.start();
-    tracker.beginSpan(span);
-    try {
-      if (Futures.await(snapshot.openLocalView(span, span.start()))
-          instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
+  private Bytes exportValues(KvSnapshot snapshot, Span span) {
+    if (!(Futures.await(snapshot.openLocalView(span, span.start()))
+        instanceof LocalView.Open(Span ownedSpan, StoreView view))) {
+      return span.start();
+    }
+    try (view) {
+      workStartNanos = context.getNowNanos();
+      Bytes end = ownedSpan.start();
+      do {
+        end = exportFirstKeys(view, new Span(end, ownedSpan.end()));
+      } while (!end.equals(ownedSpan.end()) && !mayEndStep());
+      finishFile();
+      return end;
+    }
+  }
+
+  /** Returns the end of the exported prefix of {@code span}. */
+  private Bytes exportChanges(Span span) {
+    List<Span> spans = List.of(span);
+    return switch (Futures.await(
+        context.changes().openChanges(spans, task.afterTimestamp(), task.timestamp()))) {
+      case ChangeView.Absent _ -> span.start();
+      case ChangeView.Collected _ -> throw new ExportScheduler.VersionsCollectedException();
+      case ChangeView.Open(StoreView view, var changedKeys) -> {
         try (view) {
-          if (hasOlderVersions(ownedSpan)) {
-            end = exportKeys(view, ownedSpan);
+          if (changedKeys == null) {
+            yield scanChanges(view, span);
           }
+          changedKeys.listKeys(spans).forEach(key -> addChanges(view, key));
+          yield span.end();
         }
       }
-      return end;
-    } finally {
-      if (!end.equals(span.end())) {
-        tracker.abandonSpan(new Span(end, span.end()));
-      }
-    }
+    };
   }
 
-  /**
-   * The collection threshold only rises, so a later view at {@code afterTimestamp} proves that for
-   * the open one.
-   */
-  private boolean hasOlderVersions(Span span) {
-    if (task.afterTimestamp() == 0) {
+  private Bytes scanChanges(StoreView view, Span span) {
+    workStartNanos = context.getNowNanos();
+    return ChangeScan.scanSpan(
+        view,
+        span,
+        task.afterTimestamp(),
+        changedKey -> {
+          int fileCount = files.size();
+          if (changedKey != null) {
+            addChanges(view, changedKey);
+          }
+          return continuesAfterKey(fileCount);
+        });
+  }
+
+  /** Accounts for a scanned key, before which the step had {@code previousFileCount} files. */
+  private boolean continuesAfterKey(int previousFileCount) {
+    if (++scannedKeyCount % KEYS_PER_CHARGE != 0 && files.size() == previousFileCount) {
       return true;
     }
-    try (KvSnapshot older = context.openSnapshot(task.afterTimestamp())) {
-      if (Futures.await(older.openLocalView(span, span.start()))
-          instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
-        view.close();
-        return ownedSpan.equals(span);
-      }
-      return false;
-    }
-  }
-
-  private Bytes exportKeys(StoreView view, Span span) {
-    List<Bytes> changedKeys = task.afterTimestamp() == 0 ? null : tracker.findChangedKeys(span);
-    if (changedKeys != null) {
-      changedKeys.forEach(key -> addChanges(view, key));
-      return span.end();
-    }
-    workStartNanos = context.getNowNanos();
-    Bytes end = span.start();
-    do {
-      end = exportFirstKeys(view, new Span(end, span.end()));
-    } while (!end.equals(span.end()) && !mayEndStep());
-    if (task.afterTimestamp() == 0) {
-      finishFile();
-    }
-    return end;
+    chargeWork();
+    return !mayEndStep();
   }
 
   /** A snapshot's step ends only between files, so that the next snapshot cuts the same ones. */
@@ -141,7 +147,7 @@ final class SpanExporter {
 
   /**
    * Exports the keys of {@code span} before its first segment, or else those of that segment, and
-   * returns their end. A snapshot stores an unchanged segment as it is, and a round skips it.
+   * returns their end. A snapshot stores an unchanged segment as it is.
    */
   private Bytes exportFirstKeys(StoreView view, Span span) {
     SealedRange sealed = view.findSealedRange(VersionCodec.getNewestRange(span));
@@ -153,11 +159,6 @@ final class SpanExporter {
     SegmentFile segment = sealed.file();
     if (!start.equals(span.start())) {
       return scanKeys(view, new Span(span.start(), start));
-    }
-    if (task.afterTimestamp() > 0) {
-      return sealed.isExact() && segment.getNewestTimestamp() <= task.afterTimestamp()
-          ? end
-          : scanKeys(view, new Span(start, end));
     }
     if (!canCopySegment(sealed, task.timestamp())) {
       return scanKeys(view, new Span(start, end));
@@ -180,12 +181,12 @@ final class SpanExporter {
     try (VersionCursor cursor = new VersionCursor(view, span, task.timestamp())) {
       while (cursor.next()) {
         int fileCount = files.size();
-        visitKey(view, cursor);
-        if (++scannedKeyCount % KEYS_PER_CHARGE == 0 || files.size() > fileCount) {
-          chargeWork();
-          if (mayEndStep()) {
-            return cursor.copyKey().successor();
-          }
+        BytesReader value = cursor.openValue();
+        if (value != null) {
+          addVersion(new KeyVersion(cursor.copyKey(), 0, value.readRaw(value.remaining())));
+        }
+        if (!continuesAfterKey(fileCount)) {
+          return cursor.copyKey().successor();
         }
       }
     }
@@ -197,25 +198,8 @@ final class SpanExporter {
     workStartNanos = context.getNowNanos();
   }
 
-  private void visitKey(StoreView view, VersionCursor cursor) {
-    if (task.afterTimestamp() == 0) {
-      BytesReader value = cursor.openValue();
-      if (value != null) {
-        addVersion(new KeyVersion(cursor.copyKey(), 0, value.readRaw(value.remaining())));
-      }
-      if (cursor.getNewestTimestamp() > task.timestamp() && task.tracksChanges()) {
-        tracker.recordNewestTimestamp(cursor.copyKey(), cursor.getNewestTimestamp());
-      }
-    } else if (cursor.getNewestTimestamp() > task.afterTimestamp()) {
-      addChanges(view, cursor.copyKey());
-    }
-  }
-
   private void addChanges(StoreView view, Bytes key) {
-    List<KeyVersion> versions = KeyVersion.listVersions(view, key, task.afterTimestamp());
-    tracker.recordNewestTimestamp(key, versions.isEmpty() ? 0 : versions.getFirst().timestamp());
-    versions.stream()
-        .filter(version -> version.timestamp() <= task.timestamp())
+    KeyVersion.listVersions(view, key, task.afterTimestamp(), task.timestamp())
         .forEach(this::addVersion);
   }
 

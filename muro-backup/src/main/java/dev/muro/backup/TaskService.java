@@ -18,21 +18,21 @@ import java.util.concurrent.Semaphore;
 
 /** Sends {@link BackupTask}s, and runs those that this node receives. Thread-safe. */
 final class TaskService {
-  /** A node runs this many tasks at a time, beside one that tracks changes. It refuses more. */
+  /** A node runs this many tasks at a time, beside one of an archive. It refuses more. */
   static final int MAX_UNTRACKED_TASKS = 2;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration REACHABILITY_INTERVAL = Duration.ofMillis(500);
+  
 
   private final BackupContext context;
-  private final ChangeTracker tracker;
+  
   private final Rpc<BackupTask, BackupTask.Result> rpc;
-  private final Semaphore trackerPermit = new Semaphore(1);
+  private final Semaphore archivePermit = new Semaphore(1);
   private final Semaphore otherPermits = new Semaphore(MAX_UNTRACKED_TASKS);
 
-  TaskService(BackupContext context, ChangeTracker tracker, Executor executor) {
+  TaskService(BackupContext context,  Executor executor) {
     this.context = context;
-    this.tracker = tracker;
+    
     rpc =
         new Rpc<>(
             context.environment(),
@@ -49,19 +49,13 @@ final class TaskService {
 
   /** Returns the result of {@code call}, or fails with 57P03 once {@code node} is unreachable. */
   BackupTask.Result awaitResult(NodeId node, CompletableFuture<BackupTask.Result> call) {
-    while (!Timers.awaitSuccess(
-        context.environment(), call.handle((_, _) -> true), REACHABILITY_INTERVAL)) {
-      if (!context.transport().isReachable(node)) {
-        throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "node " + node + " is unreachable");
-      }
-    }
-    return Futures.await(call);
+    return Timers.awaitResponse(context.environment(), context.transport(), node, call);
   }
 
   private BackupTask.Result runTask(BackupTask task) {
     Semaphore permits =
         task instanceof BackupTask.Export export && export.tracksChanges()
-            ? trackerPermit
+            ? archivePermit
             : otherPermits;
     if (!permits.tryAcquire()) {
       throw new MuroException(
@@ -70,7 +64,7 @@ final class TaskService {
     try (BackupRepository repository = context.openRepository(task.location())) {
       return switch (task) {
         case BackupTask.Export export ->
-            new SpanExporter(context, repository, export, tracker).exportSpans();
+            new SpanExporter(context, repository, export).exportSpans();
         case BackupTask.Import(_, DataFile file, long schemaVersion) -> {
           VersionWriter writer = new VersionWriter(context.getClient(), schemaVersion);
           repository.readVersions(file, writer::addVersion);

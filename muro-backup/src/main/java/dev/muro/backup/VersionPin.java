@@ -1,5 +1,6 @@
 package dev.muro.backup;
 
+import dev.muro.jobs.StallPolicy;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.jobs.JobRecord;

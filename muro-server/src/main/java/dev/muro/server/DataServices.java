@@ -7,10 +7,9 @@ import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.backup.BackupContext;
 import dev.muro.backup.BackupService;
-import dev.muro.backup.ChangeTracker;
 import dev.muro.backup.LocationThreads;
 import dev.muro.backup.SecretCipher;
-import dev.muro.backup.StallPolicy;
+import dev.muro.jobs.StallPolicy;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.jobs.JobService;
@@ -56,7 +55,7 @@ public record DataServices(
       Environment environment,
       ClusterTopology topology,
       Transport transport,
-      Store nodeStore,
+      Store store,
       CatalogCache catalog,
       Supplier<NodeResources> resources,
       Executor executor,
@@ -64,8 +63,7 @@ public record DataServices(
       String password,
       int backfillBatchRows,
       StagingLimits stagingLimits) {
-    ChangeTracker changes = new ChangeTracker();
-    Store store = new ObservedStore(nodeStore, changes);
+    
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
     TxnNode transactions =
@@ -139,12 +137,10 @@ public record DataServices(
                 catalogStore,
                 replicas.getDirectory(),
                 replicas.getAdmin(),
-                jobs,
-                new LocationThreads(environment, backupExecutor),
+                jobs, transactions.getChangeSource(), new LocationThreads(environment, backupExecutor),
                 new SecretCipher(password),
                 new StallPolicy(
                     environment.clock()::getMonotonicNanos, rewrites::haveDisksSpareSpace)),
-            changes,
             backupExecutor));
   }
 }

@@ -17,13 +17,18 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
    * threshold must not exceed that timestamp.
    */
   public static List<KeyVersion> listVersions(StoreReader reader, Bytes key, long afterTimestamp) {
+    return listVersions(reader, key, afterTimestamp, Mvcc.MAX_TIMESTAMP);
+  }
+
+  /** As above, without the versions above {@code timestamp}. */
+  public static List<KeyVersion> listVersions(StoreReader reader, Bytes key, long afterTimestamp, long timestamp) {
     List<KeyVersion> versions = new ArrayList<>(1);
     Bytes newest = reader.get(VersionCodec.encodeNewestKey(key));
     long nextTimestamp =
         newest == null
             ? 0
             : addVersions(
-                key, newest, VersionChain.getOldestTimestamp(newest), Mvcc.MAX_TIMESTAMP, versions);
+                key, newest, VersionChain.getOldestTimestamp(newest), timestamp, versions);
     if (nextTimestamp > afterTimestamp) {
       try (StoreIterator history =
           reader.openIterator(

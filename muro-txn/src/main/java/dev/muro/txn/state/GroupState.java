@@ -101,6 +101,7 @@ public final class GroupState {
   private final StagedWrites stagedWrites;
   private final CommitPartners partners;
   private final StoredLocks locks;
+  private final ChangeStream changes = new ChangeStream();
   private GroupLimits limits;
   private volatile SchemaFences fences;
   private long mergeTimestamp;
@@ -172,6 +173,10 @@ public final class GroupState {
 
   public DeltaQueues getDeltaQueues() {
     return deltaQueues;
+  }
+
+  public ChangeStream getChanges() {
+    return changes;
   }
 
   public StoredLocks getLocks() {
@@ -358,6 +363,7 @@ public final class GroupState {
     addFences(source.fences.fences(), batch);
     limits = limits.inheritFrom(source.limits, handoffTimestamp);
     batch.put(limitsKey, LIMITS_CODEC.encode(limits));
+    changes.skipTo(source.limits.lastCommitTimestamp());
     return source.limits.lastCommitTimestamp();
   }
 
@@ -443,6 +449,7 @@ public final class GroupState {
         writeVersion(timestamp, write, batch);
       }
     }
+    changes.recordCommit(timestamp, writes);
     limits = limits.raiseTimestamps(timestamp, timestamp);
   }
 

@@ -1,11 +1,14 @@
-package dev.muro.backup;
+package dev.muro.jobs;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Decides how long the cluster keeps old versions and dropped tables for a job. Thread-safe. */
+/** Decides how long the cluster keeps old versions and dropped tables for a job or a replication slot. Thread-safe. */
 public final class StallPolicy {
+  /** They are kept for this long even if a disk has no spare space. */
+  public static final Duration MIN_RETENTION = Duration.ofMinutes(15);
+
   /** Old versions also slow down reads, so they are not kept without a limit. */
   private static final Duration MAX_RETENTION = Duration.ofDays(1);
 
@@ -25,9 +28,9 @@ public final class StallPolicy {
   }
 
   /** Returns whether a job whose last progress was at {@code progressNanos} loses them. Blocks. */
-  boolean shouldReleaseData(long progressNanos) {
+  public boolean shouldReleaseData(long progressNanos) {
     long nowNanos = monotonicClock.getAsLong();
-    if (nowNanos - progressNanos <= BackupRun.MAX_STALL.toNanos()) {
+    if (nowNanos - progressNanos <= MIN_RETENTION.toNanos()) {
       return false;
     }
     if (nowNanos - measurement.monotonicNanos() > MEASUREMENT_INTERVAL.toNanos()) {

@@ -1,4 +1,4 @@
-package dev.muro.backup;
+package dev.muro.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

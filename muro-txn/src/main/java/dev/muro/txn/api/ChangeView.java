@@ -1,0 +1,30 @@
+package dev.muro.txn.api;
+
+import dev.muro.common.Bytes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.muro.common.Span;
+import dev.muro.storage.StoreView;
+
+/** The result of {@link ChangeSource#openChanges}. */
+public sealed interface ChangeView {
+  /**
+   * {@code store} has the requested versions, and the value of each key below them. Close it.
+   *
+   * @param changedKeys null if the change stream does not reach back far enough, so that only a
+   *     scan finds the changes
+   */
+  record Open(StoreView store, @Nullable ChangedKeys changedKeys) implements ChangeView {}
+
+  /** This node has no replica that can serve the spans now. */
+  record Absent() implements ChangeView {}
+
+  /** The group may have collected some of the versions. */
+  record Collected() implements ChangeView {}
+
+  /** The keys with a version in the requested range of timestamps. Thread-safe. */
+  interface ChangedKeys {
+    /** Returns those in the normalized {@code spans}, in ascending order. */
+    List<Bytes> listKeys(List<Span> spans);
+  }
+}

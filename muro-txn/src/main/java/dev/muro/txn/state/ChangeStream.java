@@ -1,0 +1,141 @@
+package dev.muro.txn.state;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.txn.api.ChangeView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import java.util.stream.Stream;
+import dev.muro.txn.protocol.Write;
+
+/**
+ * The keys that one replica has recently committed, with their timestamps. It is a cache of the
+ * versions that spares its readers a scan, and records nothing while it has no reader. Confined to
+ * the node loop.
+ *
+ * <p>Commits are not in timestamp order, and a queued delta precedes its version. So a reader needs
+ * a closed timestamp.
+ */
+public final class ChangeStream {
+  private static final int CHUNK_BYTES = 16 << 10;
+
+  /** Encoded commits: each has its timestamp, the number of its keys, and those. */
+  private record Chunk(Bytes commits, long lowestTimestamp, long highestTimestamp) {}
+
+  private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
+
+  /** Null while the stream does not record. */
+  private @Nullable ChangeStreams owner;
+
+  /** The commits after {@link #chunks}. */
+  private BytesWriter tail = new BytesWriter(0);
+
+  private long lowestTailTimestamp = Long.MAX_VALUE;
+  private long highestTailTimestamp;
+
+  /** While the stream records, it has every commit above this timestamp. */
+  private long startTimestamp;
+
+  void recordCommit(long timestamp, List<Write> writes) {
+    if (owner == null || writes.isEmpty()) {
+      return;
+    }
+    tail.writeLong(timestamp).writeVarInt(writes.size());
+    for (int index = 0; index < writes.size(); index++) {
+      tail.writeBytes(
+          writes instanceof PackedWrites packed ? packed.getKey(index) : writes.get(index).key());
+    }
+    lowestTailTimestamp = Math.min(lowestTailTimestamp, timestamp);
+    highestTailTimestamp = Math.max(highestTailTimestamp, timestamp);
+    if (tail.size() >= CHUNK_BYTES) {
+      Chunk chunk = copyTail();
+      clearTail();
+      chunks.addLast(chunk);
+      owner.addChunk(this, chunk.commits().length());
+    }
+  }
+
+  /** Declares that the group has versions up to {@code timestamp} that the stream lacks. */
+  void skipTo(long timestamp) {
+    startTimestamp = Math.max(startTimestamp, timestamp);
+  }
+
+  /**
+   * Returns the keys with versions above {@code afterTimestamp} and up to {@code timestamp}, or null
+   * if the stream may lack some.
+   */
+  public ChangeView.@Nullable ChangedKeys findKeys(long afterTimestamp, long timestamp) {
+    if (owner == null || afterTimestamp < startTimestamp) {
+      return null;
+    }
+    List<Bytes> selected =
+        Stream.concat(chunks.stream(), Stream.of(copyTail()))
+            .filter(
+                chunk ->
+                    chunk.highestTimestamp() > afterTimestamp
+                        && chunk.lowestTimestamp() <= timestamp)
+            .map(Chunk::commits)
+            .toList();
+    return spans -> decodeKeys(selected, afterTimestamp, timestamp, spans);
+  }
+
+  private static List<Bytes> decodeKeys(
+      List<Bytes> chunks, long afterTimestamp, long timestamp, List<Span> spans) {
+    List<Bytes> keys = new ArrayList<>();
+    for (Bytes chunk : chunks) {
+      BytesReader reader = new BytesReader(chunk);
+      while (reader.hasRemaining()) {
+        long commitTimestamp = reader.readLong();
+        boolean isSelected = commitTimestamp > afterTimestamp && commitTimestamp <= timestamp;
+        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+          Bytes key = reader.readBytes();
+          if (isSelected && SpanSets.findContaining(spans, key) != null) {
+            keys.add(key);
+          }
+        }
+      }
+    }
+    return keys.stream().sorted().distinct().toList();
+  }
+
+  void startRecording(ChangeStreams newOwner, long lastCommitTimestamp) {
+    owner = newOwner;
+    startTimestamp = lastCommitTimestamp;
+  }
+
+  /** Returns the number of bytes that it frees. */
+  long stopRecording() {
+    long sizeBytes = chunks.stream().mapToLong(chunk -> chunk.commits().length()).sum();
+    owner = null;
+    chunks.clear();
+    clearTail();
+    tail = new BytesWriter(0);
+    return sizeBytes;
+  }
+
+  /** Returns the number of bytes that it frees. */
+  int evictOldestChunk() {
+    Chunk chunk = chunks.removeFirst();
+    skipTo(chunk.highestTimestamp());
+    return chunk.commits().length();
+  }
+
+  private Chunk copyTail() {
+    return new Chunk(tail.toBytes(), lowestTailTimestamp, highestTailTimestamp);
+  }
+
+  private void clearTail() {
+    if (tail.size() > 2 * CHUNK_BYTES) {
+      tail = new BytesWriter();
+    }
+    tail.clear();
+    lowestTailTimestamp = Long.MAX_VALUE;
+    highestTailTimestamp = 0;
+  }
+}
