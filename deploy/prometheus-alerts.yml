@@ -72,6 +72,16 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The archive cannot restore the last {{ $value | humanizeDuration }}; muro.jobs has the cause."}
+      - alert: MuroSlotLags
+        expr: muro_slot_lag_seconds > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A replication slot is {{ $value | humanizeDuration }} behind, and keeps old versions; see pg_replication_slots."}
+      - alert: MuroSlotLost
+        expr: muro_lost_slots > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "A replication slot can no longer be served; pg_replication_slots has the cause."}
       - alert: MuroJobStalled
         expr: muro_stalled_jobs > 0
         for: 15m

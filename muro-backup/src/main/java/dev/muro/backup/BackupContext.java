@@ -1,8 +1,5 @@
 package dev.muro.backup;
 
-import dev.muro.jobs.StallPolicy;
-import dev.muro.txn.api.ChangeSource;
-
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.common.ClusterTopology;
@@ -13,12 +10,14 @@ import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.resource.BackgroundClass;
 import dev.muro.jobs.JobService;
+import dev.muro.jobs.StallPolicy;
 import dev.muro.jobs.Timers;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.SystemKeys;
+import dev.muro.txn.api.ChangeSource;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package dev.muro.backup;
 
-import dev.muro.jobs.StallPolicy;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
@@ -17,6 +16,7 @@ import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobError;
 import dev.muro.jobs.JobState;
+import dev.muro.jobs.StallPolicy;
 import dev.muro.jobs.Timers;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;

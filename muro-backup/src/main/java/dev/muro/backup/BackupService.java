@@ -46,7 +46,7 @@ public final class BackupService {
   private final RestoreJob restores;
 
   /** Lets this node own the jobs and work for them. */
-  public BackupService(BackupContext node,  Executor taskExecutor) {
+  public BackupService(BackupContext node, Executor taskExecutor) {
     this.node = node;
     jobs = node.jobs();
     pin = new VersionPin(node);

@@ -21,7 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Has followers export spans in parallel. Unlike a {@code SpanPass}, a node gets all its spans in
- * one task, and so writes one file per round of changes. A span stays with its node, whose change stream covers it.
+ * one task, and so writes one file per round of changes. A span stays with its node, whose change
+ * stream covers it.
  */
 final class ExportScheduler {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);

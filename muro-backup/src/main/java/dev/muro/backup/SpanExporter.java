@@ -1,8 +1,5 @@
 package dev.muro.backup;
 
-import dev.muro.storage.mvcc.ChangeScan;
-import dev.muro.txn.api.ChangeView;
-
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
 import dev.muro.common.Bytes;
@@ -11,11 +8,13 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.mvcc.ChangeScan;
 import dev.muro.storage.mvcc.KeyVersion;
 import dev.muro.storage.mvcc.VersionCodec;
 import dev.muro.storage.mvcc.VersionCursor;
 import dev.muro.storage.segment.SealedRange;
 import dev.muro.storage.segment.SegmentFile;
+import dev.muro.txn.api.ChangeView;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.LocalView;
 import dev.muro.txn.api.SnapshotTooOldException;
@@ -40,7 +39,7 @@ final class SpanExporter {
   private final BackupContext context;
   private final BackupRepository repository;
   private final BackupTask.Export task;
-  
+
   private final long endNanos;
   private final List<DataFile> files = new ArrayList<>();
   private final BytesWriter content = new BytesWriter();
@@ -49,25 +48,23 @@ final class SpanExporter {
   private long workStartNanos;
   private long scannedKeyCount;
 
-  SpanExporter(
-      BackupContext context,
-      BackupRepository repository,
-      BackupTask.Export task) {
+  SpanExporter(BackupContext context, BackupRepository repository, BackupTask.Export task) {
     this.context = context;
     this.repository = repository;
     this.task = task;
-    
+
     endNanos = context.getNowNanos() + STEP_NANOS;
   }
 
   BackupTask.Result exportSpans() {
-    
+
     List<Span> exportedSpans = new ArrayList<>();
     try (KvSnapshot snapshot = context.openSnapshot(task.timestamp())) {
       snapshot.prepareLocalViews(task.spans());
       for (Span span : task.spans()) {
         if (exportedSpans.isEmpty() || context.getNowNanos() < endNanos) {
-          Bytes end = task.afterTimestamp() == 0 ? exportValues(snapshot, span) : exportChanges(span);
+          Bytes end =
+              task.afterTimestamp() == 0 ? exportValues(snapshot, span) : exportChanges(span);
           if (!end.equals(span.start())) {
             exportedSpans.add(new Span(span.start(), end));
           }

@@ -3,7 +3,6 @@ package dev.muro.backup;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
 import dev.muro.common.Codec;
-import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
@@ -22,17 +21,16 @@ final class TaskService {
   static final int MAX_UNTRACKED_TASKS = 2;
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  
 
   private final BackupContext context;
-  
+
   private final Rpc<BackupTask, BackupTask.Result> rpc;
   private final Semaphore archivePermit = new Semaphore(1);
   private final Semaphore otherPermits = new Semaphore(MAX_UNTRACKED_TASKS);
 
-  TaskService(BackupContext context,  Executor executor) {
+  TaskService(BackupContext context, Executor executor) {
     this.context = context;
-    
+
     rpc =
         new Rpc<>(
             context.environment(),

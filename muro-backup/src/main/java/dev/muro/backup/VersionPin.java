@@ -1,10 +1,10 @@
 package dev.muro.backup;
 
-import dev.muro.jobs.StallPolicy;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobState;
+import dev.muro.jobs.StallPolicy;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvSnapshot;
 import java.util.Comparator;

@@ -273,6 +273,7 @@ public record Catalog(
     Catalog result = this;
     for (int position = 0; position < truncated.size(); position++) {
       TablePartition partition = TablePartition.find(result, truncated.get(position)).orElse(null);
+      result = RowRemoval.recordRemoval(result, truncated.get(position), true);
       if (partition != null) {
         result = Partitions.truncatePartition(result, partition);
         continue;

@@ -25,7 +25,8 @@ public sealed interface SchemaObject
         SchemaObject.ClearedVersion,
         SchemaObject.Replication {
   /** An object of logical replication. */
-  sealed interface Replication extends SchemaObject permits Publication, ReplicaIdentity {}
+  sealed interface Replication extends SchemaObject
+      permits Publication, ReplicaIdentity, RowRemoval {}
 
   /** A user's schema other than {@code public}. A temporary one needs no such object. */
   record Schema(String name) implements SchemaObject {}

@@ -50,9 +50,10 @@ public final class SliceRemoval {
                       ? "no bound is below it"
                       : "the next lower one is \"" + formatBound(layout, end) + "\""));
     }
+    Catalog marked = RowRemoval.recordRemoval(catalog, tableName, false);
     return layout.partitioning() == null
-        ? clearSlices(catalog, table, new SliceRange(0, end))
-        : clearEachSlice(catalog, tableName, IntStream.range(0, end).boxed().toList());
+        ? clearSlices(marked, table, new SliceRange(0, end))
+        : clearEachSlice(marked, tableName, IntStream.range(0, end).boxed().toList());
   }
 
   private static String formatBound(TableLayout layout, int slice) {

@@ -4,6 +4,7 @@ import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.copy.FirstLoadLayout;
+import dev.muro.engine.feed.FeedService;
 import dev.muro.engine.transaction.SnapshotConflicts;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.SessionDirectory;
@@ -43,4 +44,5 @@ public record EngineServices(
     SnapshotConflicts snapshotConflicts,
     AuditLog auditLog,
     ClusterAccess cluster,
+    FeedService feed,
     List<SystemView> systemViews) {}

@@ -21,6 +21,7 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.ReplicationSession;
 import dev.muro.pgwire.engine.RowStore;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.engine.SpilledText;
@@ -153,6 +154,13 @@ public final class SqlEngine implements Engine {
   @Override
   public AdvisoryLockHolder createLockHolder(int processId, Runnable lossListener) {
     return services.advisoryLocks().createHolder(processId, lossListener);
+  }
+
+  @Override
+  public ReplicationSession createReplicationSession(int processId) {
+    return services
+        .feed()
+        .createSession(processId, () -> new PrivilegeSource(services).awaitCatalog(false, true));
   }
 
   @Override

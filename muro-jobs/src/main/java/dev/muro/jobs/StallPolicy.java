@@ -4,7 +4,10 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Decides how long the cluster keeps old versions and dropped tables for a job or a replication slot. Thread-safe. */
+/**
+ * Decides how long the cluster keeps old versions and dropped tables for a job or a replication
+ * slot. Thread-safe.
+ */
 public final class StallPolicy {
   /** They are kept for this long even if a disk has no spare space. */
   public static final Duration MIN_RETENTION = Duration.ofMinutes(15);

@@ -1,12 +1,11 @@
 package dev.muro.jobs;
 
+import dev.muro.common.Environment;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.net.Transport;
-
-import dev.muro.common.Environment;
-import dev.muro.common.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

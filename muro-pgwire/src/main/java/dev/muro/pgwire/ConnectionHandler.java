@@ -189,8 +189,13 @@ final class ConnectionHandler {
     SessionDirectory directory = services.engine().getSessionDirectory();
     SessionRegistry.BackendKey key = registry.createKey(directory.allocateProcessId());
     Settings settings;
+    Session session;
     try {
       settings = createSettings(login, key.processId());
+      session = new Session(services, reader, writer, settings);
+      if (parameters.isReplication()) {
+        session.enableReplication(services);
+      }
     } catch (MuroException e) {
       services
           .engine()
@@ -205,7 +210,6 @@ final class ConnectionHandler {
               e);
       throw e;
     }
-    Session session = new Session(services, reader, writer, settings);
     services
         .engine()
         .getAuditLog()

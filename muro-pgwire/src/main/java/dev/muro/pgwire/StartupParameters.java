@@ -4,6 +4,9 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.protocol.MessageBody;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
+import dev.muro.types.format.TextFormat;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a StartupMessage.
@@ -19,7 +23,11 @@ import java.util.regex.Pattern;
  * @param protocolOptions the requested protocol extensions, none of which is supported
  */
 record StartupParameters(
-    String user, String database, Map<String, String> settings, List<String> protocolOptions) {
+    String user,
+    String database,
+    Map<String, String> settings,
+    List<String> protocolOptions,
+    boolean isReplication) {
   private static final Pattern OPTION =
       Pattern.compile("\\G\\s*(?:-c\\s*|--)([^=\\s]+)=((?:[^\\\\\\s]|\\\\.)*+)\\s*");
 
@@ -43,13 +51,26 @@ record StartupParameters(
       throw new MuroException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
     }
-    if (settings.containsKey("replication")) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED, "the replication protocol is not supported");
-    }
+    boolean isReplication = parseReplication(settings.remove("replication"));
     String database = settings.remove("database");
     return new StartupParameters(
-        user, database == null || database.isEmpty() ? user : database, settings, protocolOptions);
+        user,
+        database == null || database.isEmpty() ? user : database,
+        settings,
+        protocolOptions,
+        isReplication);
+  }
+
+  private static boolean parseReplication(@Nullable String value) {
+    if (value == null || value.equals("database")) {
+      return value != null;
+    }
+    if ((Boolean) TextFormat.parse(value, SqlType.BOOLEAN, EvaluationContext.EMPTY)) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "physical replication is not supported; connect with replication=database");
+    }
+    return false;
   }
 
   /** Parses {@code -c name=value} and {@code --name=value}, as in PGOPTIONS. */

@@ -9,10 +9,10 @@ import dev.muro.backup.BackupContext;
 import dev.muro.backup.BackupService;
 import dev.muro.backup.LocationThreads;
 import dev.muro.backup.SecretCipher;
-import dev.muro.jobs.StallPolicy;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.jobs.JobService;
+import dev.muro.jobs.StallPolicy;
 import dev.muro.net.Transport;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.lease.CatalogLeases;
@@ -22,11 +22,11 @@ import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.server.status.StatusService;
 import dev.muro.storage.Store;
-import dev.muro.storage.mvcc.ObservedStore;
 import dev.muro.table.delta.RowTransformer;
 import dev.muro.txn.LockInspector;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.CachePolicy;
+import dev.muro.txn.api.ChangeSource;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.StagingLimits;
 import java.util.concurrent.Executor;
@@ -45,7 +45,10 @@ public record DataServices(
     CatalogLeases leases,
     JobService jobs,
     RewriteService rewrites,
-    BackupService backups) {
+    BackupService backups,
+    ChangeSource changes,
+    StallPolicy stalls,
+    Executor taskExecutor) {
 
   /**
    * Recovers the stored replicas and starts all services, whose blocking work runs on {@code
@@ -63,7 +66,7 @@ public record DataServices(
       String password,
       int backfillBatchRows,
       StagingLimits stagingLimits) {
-    
+
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
     TxnNode transactions =
@@ -118,6 +121,8 @@ public record DataServices(
                             environment.controls().warmUp().isCold()),
                 rewrites,
                 transactions.getClient()));
+    StallPolicy stalls =
+        new StallPolicy(environment.clock()::getMonotonicNanos, rewrites::haveDisksSpareSpace);
     return new DataServices(
         replicas,
         transactions.getClient(),
@@ -137,10 +142,14 @@ public record DataServices(
                 catalogStore,
                 replicas.getDirectory(),
                 replicas.getAdmin(),
-                jobs, transactions.getChangeSource(), new LocationThreads(environment, backupExecutor),
+                jobs,
+                transactions.getChangeSource(),
+                new LocationThreads(environment, backupExecutor),
                 new SecretCipher(password),
-                new StallPolicy(
-                    environment.clock()::getMonotonicNanos, rewrites::haveDisksSpareSpace)),
-            backupExecutor));
+                stalls),
+            backupExecutor),
+        transactions.getChangeSource(),
+        stalls,
+        backupExecutor);
   }
 }

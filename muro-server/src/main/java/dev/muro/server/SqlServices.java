@@ -10,6 +10,9 @@ import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.batch.BackgroundSql;
 import dev.muro.engine.batch.BatchService;
 import dev.muro.engine.copy.FirstLoadLayout;
+import dev.muro.engine.feed.FeedContext;
+import dev.muro.engine.feed.FeedService;
+import dev.muro.engine.feed.SlotRetention;
 import dev.muro.engine.slice.LayoutPolicy;
 import dev.muro.engine.slice.SliceLimits;
 import dev.muro.engine.slice.SliceMaintainer;
@@ -128,8 +131,16 @@ public record SqlServices(
             statements,
             advisoryLocks);
     PlacementStore placements = new PlacementStore(catalogStore, data.moves());
+    // The queries own the memory pool, and read the views.
+    CompletableFuture<FeedService> feed = new CompletableFuture<>();
     SystemViews views =
-        new SystemViews(cluster, data.leases().catalog(), data.moves(), placements, data.status());
+        new SystemViews(
+            cluster,
+            data.leases().catalog(),
+            data.moves(),
+            placements,
+            data.status(),
+            feed::resultNow);
     SequenceAllocator sequences =
         new SequenceAllocator(environment, topology, transport, data.client(), groups, executor);
     QueryEngine queries =
@@ -148,12 +159,26 @@ public record SqlServices(
             views,
             resources.storage(),
             limits);
+    feed.complete(
+        new FeedService(
+            new FeedContext(
+                environment,
+                transport,
+                catalogStore,
+                groups,
+                data.changes(),
+                queries.getTaskService().getMemoryPool(),
+                data.taskExecutor())));
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
     refreshTasks.put(CATALOG_TASK, data.leases().catalog()::renewLease);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("pin of backups", data.backups()::refreshPin);
+    refreshTasks.put(
+        "replication slots",
+        new SlotRetention(feed.resultNow(), data.jobs()::isScheduler, data.stalls())
+            ::maintainSlots);
     refreshTasks.put(
         "metrics of jobs",
         new JobMetrics(
@@ -228,6 +253,7 @@ public record SqlServices(
             new SnapshotConflicts(),
             resources.auditLog(),
             cluster,
+            feed.resultNow(),
             views.listViews());
     refreshTasks.put(
         "temporary schemas", () -> engine.temporarySchemas().dropUnusedSchemas(engine));

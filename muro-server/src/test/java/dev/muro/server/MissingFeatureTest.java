@@ -66,7 +66,7 @@ class MissingFeatureTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "pg_export_snapshot()",
+        "pg_current_snapshot()",
         "float8(1)",
         "ARRAY[ARRAY[1]]",
         "('NaN' || '')::numeric",

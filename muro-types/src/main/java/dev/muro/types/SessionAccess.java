@@ -58,4 +58,9 @@ public interface SessionAccess {
 
   /** Cancels or terminates the session {@code processId}. Returns false if there is none. */
   boolean signalSession(int processId, boolean terminates);
+
+  default SlotAccess getSlots() {
+    throw new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "replication slots need a client's session");
+  }
 }

@@ -13,7 +13,7 @@ final class TypeNames {
                   + "macaddr,point,line,box,polygon,circle,tsvector,tsquery,"
                   + "serial,bigserial,smallserial,int4range,int8range,numrange,"
                   + "tsrange,tstzrange,daterange,int4multirange,int8multirange,nummultirange,"
-                  + "tsmultirange,tstzmultirange,datemultirange,macaddr8,lseg,path,tid,xid,xid8,cid,"
+                  + "tsmultirange,tstzmultirange,datemultirange,macaddr8,lseg,path,tid,xid,cid,"
                   + "aclitem,pg_lsn,pg_snapshot,txid_snapshot,refcursor,regprocedure,regoper,"
                   + "regoperator,regcollation,regrole,regconfig,regdictionary,cstring,event_trigger,"
                   + "anyarray,anyelement,anynonarray,anyenum,anyrange,anycompatible,"
@@ -28,7 +28,7 @@ final class TypeNames {
       case "bool", "boolean" -> TypeKind.BOOLEAN;
       case "int2", "smallint" -> TypeKind.INT2;
       case "int4", "int", "integer" -> TypeKind.INT4;
-      case "int8", "bigint" -> TypeKind.INT8;
+      case "int8", "bigint", "xid8" -> TypeKind.INT8;
       case "numeric", "decimal", "dec" -> TypeKind.NUMERIC;
       case "float8", "float", "double precision" -> TypeKind.FLOAT8;
       case "text" -> TypeKind.TEXT;

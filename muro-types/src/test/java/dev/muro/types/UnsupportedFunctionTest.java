@@ -13,7 +13,7 @@ class UnsupportedFunctionTest {
   @ParameterizedTest
   @CsvSource({
     "pg_tablespace_size, 0A000",
-    "pg_export_snapshot, 0A000",
+    "pg_current_snapshot, 0A000",
     "upper, 42883",
     "no_such_function, 42883"
   })

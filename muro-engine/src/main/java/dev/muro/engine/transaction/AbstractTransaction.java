@@ -9,8 +9,10 @@ import dev.muro.catalog.access.Authorizer;
 import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.PrivilegeSource;
+import dev.muro.engine.feed.SnapshotExports;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ResultCursor;
@@ -27,19 +29,26 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.ClusterAccess;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.ExportedSnapshot;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: a {@link TransactionCatalog}, and the errors that clients get. */
 public abstract sealed class AbstractTransaction
-    implements EngineTransaction, AttemptAccess, Authorizer, ClusterAccess.Source
+    implements EngineTransaction,
+        AttemptAccess,
+        Authorizer,
+        ClusterAccess.Source,
+        ExportedSnapshot.Source
     permits ReadOnlyTransaction, ReadWriteTransaction {
   /** Pins the catalog for a snapshot that no bound statement opens. It has no dependencies. */
   private static final UnboundStatement EMPTY_QUERY =
@@ -272,6 +281,32 @@ public abstract sealed class AbstractTransaction
     } catch (MuroException e) {
       throw translateError(e);
     }
+  }
+
+  @Override
+  public final ExportedSnapshot exportSnapshot() {
+    catalog.convertToBlock();
+    openSnapshot();
+    OptionalLong timestamp = findSnapshotTimestamp();
+    if (timestamp.isEmpty()) {
+      throw new MuroException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "cannot export the snapshot of a transaction that writes, locks or may read stale data");
+    }
+    SnapshotExports.Export export =
+        services.feed().getExports().exportSnapshot(timestamp.getAsLong());
+    catalog.requireRegistration().addCloseAction(export.end());
+    return export.snapshot();
+  }
+
+  @Override
+  public final OptionalLong findSnapshotTimestamp() {
+    KvSnapshot snapshot = catalog.findSnapshot();
+    if (snapshot == null || options.maxStaleness().isPositive()) {
+      return OptionalLong.empty();
+    }
+    snapshot.requireConfirmed(List.of(Span.ALL));
+    return OptionalLong.of(snapshot.getTimestamp());
   }
 
   /**

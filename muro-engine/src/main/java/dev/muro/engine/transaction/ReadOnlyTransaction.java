@@ -5,6 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
+import dev.muro.engine.feed.SnapshotExports;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
@@ -15,6 +16,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.StatementPlan;
 import dev.muro.schema.lease.CatalogLease;
+import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.BlockSnapshot;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
@@ -164,6 +166,24 @@ public final class ReadOnlyTransaction extends AbstractTransaction implements Ex
             : createSnapshotChooser().openSnapshot(statement, readSpans, readsCatalog);
     snapshot = opened;
     return catalog.openSnapshot(() -> opened, this::discardSnapshot);
+  }
+
+  @Override
+  public void importSnapshot(String snapshotId) {
+    if (options.maxStaleness().isPositive()) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot import a snapshot with muro.max_staleness");
+    }
+    SnapshotExports exports = services.feed().getExports();
+    long timestamp = exports.findTimestamp(snapshotId);
+    StoredCatalog schema = exports.readCatalog(timestamp);
+    catalog.requireRegistration().setSchema(schema);
+    var _ = catalog.requireRegistration().protectSnapshot(timestamp);
+    KvSnapshot imported = services.client().openSnapshotAt(schema.catalog().version(), timestamp);
+    snapshot = imported;
+    catalog.adoptSnapshot(schema, imported);
+    // The exporter must have protected the snapshot until this transaction does.
+    var _ = exports.findTimestamp(snapshotId);
   }
 
   /** Fails with 57P03 if the transaction would show rows beside a catalog that is older. */

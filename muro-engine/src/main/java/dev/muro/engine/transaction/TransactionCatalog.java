@@ -273,6 +273,15 @@ final class TransactionCatalog {
     return true;
   }
 
+  @Nullable KvSnapshot findSnapshot() {
+    return state instanceof AtSnapshot current ? current.snapshot() : null;
+  }
+
+  /** Continues with another transaction's {@code snapshot}, whose catalog is {@code schema}. */
+  void adoptSnapshot(StoredCatalog schema, KvSnapshot snapshot) {
+    state = new AtSnapshot(schema, EXACT, snapshot, null);
+  }
+
   /** Returns why the catalog of the snapshot is missing, which a fence's rejection then means. */
   @Nullable GroupUnavailableException findReadFailure() {
     return state instanceof AtSnapshot current ? current.readFailure() : null;
@@ -573,7 +582,7 @@ final class TransactionCatalog {
   }
 
   /** Returns the registration. The first call creates it, with the newest cached catalog. */
-  private OpenTransactions.Registration requireRegistration() {
+  OpenTransactions.Registration requireRegistration() {
     if (registration == null) {
       registration =
           services

@@ -94,6 +94,10 @@ public interface Engine {
     throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "this engine has no advisory locks");
   }
 
+  default ReplicationSession createReplicationSession(int processId) {
+    throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "this engine has no replication slots");
+  }
+
   default AuditLog getAuditLog() {
     return AuditLog.NONE;
   }

@@ -3,8 +3,10 @@ package dev.muro.pgwire.engine;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.types.ExportedSnapshot;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
@@ -56,6 +58,17 @@ public interface EngineTransaction {
 
   /** Opens the snapshot without a statement, if {@link #lacksSnapshot} holds. */
   default void openSnapshot() {}
+
+  /** See {@link ExportedSnapshot.Source#exportSnapshot}. */
+  default ExportedSnapshot exportSnapshot() {
+    throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "this engine exports no snapshots");
+  }
+
+  /** Makes a read-only transaction that has run no statement read an exported snapshot. */
+  default void importSnapshot(String snapshotId) {
+    throw new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "a session with temporary tables cannot import a snapshot");
+  }
 
   /** As {@link #confirmReads}, but waits only briefly, and returns false instead of failing. */
   default boolean tryConfirmReads() {

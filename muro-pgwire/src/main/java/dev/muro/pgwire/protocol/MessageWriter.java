@@ -135,6 +135,10 @@ public final class MessageWriter {
     writeCopyResponse('H', columnCount, isBinary ? 1 : 0);
   }
 
+  public void writeCopyBothResponse() {
+    writeCopyResponse('W', 0, 0);
+  }
+
   public void writeCopyData(byte[] data) {
     buffer.beginMessage('d').putBytes(data).endMessage();
   }

@@ -50,6 +50,7 @@ public final class Session {
   private final TransactionController transactions;
   private final PortalExecutor executor;
   private final DirectQueries directQueries;
+  private @Nullable ReplicationExecutor replication;
 
   /** The settings as of the last ParameterStatus messages; null before the first. */
   private @Nullable Settings reportedSettings;
@@ -68,7 +69,12 @@ public final class Session {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
     metrics = services.controls().metrics();
-    this.objects = new SessionObjects(engine, reader.getMemory(), this::createLockHolder);
+    this.objects =
+        new SessionObjects(
+            engine,
+            reader.getMemory(),
+            this::createLockHolder,
+            () -> engine.createReplicationSession(getProcessId()));
     this.readConfirmation = new ReadConfirmation(engine);
     this.retainedSize = objects::compactStatements;
     this.reader = reader;
@@ -79,9 +85,12 @@ public final class Session {
     this.directQueries = new DirectQueries(writer, batch, transactions, executor);
   }
 
+  private int getProcessId() {
+    return Integer.parseInt(transactions.getState().settings().getValue(SessionValues.PROCESS_ID));
+  }
+
   private AdvisoryLockHolder createLockHolder() {
-    int processId =
-        Integer.parseInt(transactions.getState().settings().getValue(SessionValues.PROCESS_ID));
+    int processId = getProcessId();
     return engine.createLockHolder(
         processId,
         () -> {
@@ -91,6 +100,12 @@ public final class Session {
                   "terminating connection because its advisory locks have expired"));
           engine.getSessionDirectory().signalSession(processId, true);
         });
+  }
+
+  /** Makes the session accept replication commands, or fails with 42501. */
+  public void enableReplication(SessionServices services) {
+    replication = new ReplicationExecutor(services, reader, writer, transactions);
+    replication.checkLogin();
   }
 
   /** Cancels the running batch, if any, with {@code error}. Thread-safe. */
@@ -165,6 +180,7 @@ public final class Session {
       executor.getCancellation().detachSession();
       executor.endStatement();
       transactions.abort();
+      Optional.ofNullable(replication).ifPresent(ReplicationExecutor::endExport);
       objects.close();
     }
   }
@@ -261,7 +277,7 @@ public final class Session {
         throw error;
       }
       // The error is the block's first result, so it must hold in the catalog of the snapshot.
-      transactions.openSnapshot();
+      transactions.getOrBeginOpenTransaction().openSnapshot();
       writer.truncate(outputBytes);
       executeStep(step);
     }
@@ -369,6 +385,9 @@ public final class Session {
   }
 
   private void expandQuery(String sql) {
+    if (replication != null && replication.tryExecute(sql)) {
+      return;
+    }
     List<ParsedStatement> statements = statementCache.parseUnnamed(sql);
     if (statements.isEmpty()) {
       writer.writeEmptyMessage(EmptyMessage.EMPTY_QUERY_RESPONSE);

@@ -77,6 +77,10 @@ final class SessionCommands {
         setTransactionModes(set);
         yield StatementResult.ofTag("SET");
       }
+      case Statement.SetSnapshot(String snapshotId) -> {
+        importSnapshot(snapshotId);
+        yield StatementResult.ofTag("SET");
+      }
       case Statement.SetVariable set -> {
         if (set.local() && !batch.isInMultiStatementQuery()) {
           warnOutsideBlock("SET LOCAL can only be used in transaction blocks");
@@ -166,6 +170,20 @@ final class SessionCommands {
     if (isDeferrable != null) {
       setVariable(Settings.DEFAULT_DEFERRABLE, isDeferrable.toString(), false);
     }
+  }
+
+  /** Makes the transaction read-only, since no lock protects what it reads. */
+  private void importSnapshot(String snapshotId) {
+    if (transactions.hasEngineTransaction() || transactions.getState().savepoint() != null) {
+      throw new MuroException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION SNAPSHOT must be called before any query or savepoint");
+    }
+    if (!batch.isInMultiStatementQuery()) {
+      warnOutsideBlock("SET TRANSACTION can only be used in transaction blocks");
+    }
+    setReadOnly(true);
+    transactions.getOrBeginOpenTransaction().importSnapshot(snapshotId);
   }
 
   private void setDeferrable(@Nullable Boolean isDeferrable) {

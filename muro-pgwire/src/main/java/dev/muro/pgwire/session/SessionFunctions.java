@@ -11,6 +11,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
+import dev.muro.types.SlotAccess;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -137,5 +138,10 @@ final class SessionFunctions implements SessionAccess, AdvisoryLockAccess {
   @Override
   public void createTemporarySchema() {
     transactions.getObjects().getTemporarySchema().createSchema();
+  }
+
+  @Override
+  public SlotAccess getSlots() {
+    return transactions.getObjects().getSlots();
   }
 }

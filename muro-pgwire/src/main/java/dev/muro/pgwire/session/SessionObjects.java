@@ -6,6 +6,7 @@ import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.engine.ReplicationSession;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.SessionMemory;
@@ -84,7 +85,15 @@ final class SessionObjects {
       SessionLocks.Version locks,
       boolean hasDiscardedSchema) {}
 
-  SessionObjects(Engine engine, SessionMemory memory, Supplier<AdvisoryLockHolder> holderFactory) {
+  private final Supplier<ReplicationSession> slotsFactory;
+  private @Nullable ReplicationSession slots;
+
+  SessionObjects(
+      Engine engine,
+      SessionMemory memory,
+      Supplier<AdvisoryLockHolder> holderFactory,
+      Supplier<ReplicationSession> slotsFactory) {
+    this.slotsFactory = slotsFactory;
     this.memory = memory;
     temporarySchema = new TemporarySchema(engine);
     locks = new SessionLocks(holderFactory);
@@ -92,6 +101,13 @@ final class SessionObjects {
 
   SearchPath getSearchPath(SessionState state) {
     return state.settings().getSearchPath().withTemporarySchema(temporarySchema.findName());
+  }
+
+  ReplicationSession getSlots() {
+    if (slots == null) {
+      slots = slotsFactory.get();
+    }
+    return slots;
   }
 
   TemporarySchema getTemporarySchema() {
@@ -246,6 +262,7 @@ final class SessionObjects {
   /** Releases what outlasts a transaction, at the end of the session. */
   void close() {
     temporarySchema.close();
+    Optional.ofNullable(slots).ifPresent(ReplicationSession::close);
     locks.releaseAllLocks();
     heldCursors.closeUncommitted();
     closeAllCursors();

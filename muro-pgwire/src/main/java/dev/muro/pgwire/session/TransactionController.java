@@ -268,13 +268,13 @@ final class TransactionController {
         && (transaction == null || transaction.lacksSnapshot());
   }
 
-  /** Opens the snapshot of a block whose first statement could not be bound. */
-  void openSnapshot() {
+  /** Returns the transaction of a block, which it begins even though no statement executes. */
+  EngineTransaction getOrBeginOpenTransaction() {
     if (transaction == null) {
       hasLeasedReads = !state.settings().confirmsReads();
       beginTransaction(lookahead.createOpenOptions(state, lastAttempt));
     }
-    getEngineTransaction().openSnapshot();
+    return getEngineTransaction();
   }
 
   /**

@@ -87,6 +87,11 @@ final class SettingDefinitions {
           define(Settings.READ_TIMESTAMP, "", null),
           define("search_path", "\"$user\", public", SettingValues::normalizeSearchPath),
           define("server_version_num", "150000", null),
+          // The clients of the replication protocol read these.
+          define("data_directory_mode", "0700", null),
+          define("wal_level", "logical", null),
+          define("max_replication_slots", "64", null),
+          define("max_wal_senders", "64", null),
           define(Settings.STATEMENT_TIMEOUT, "0", SettingValues::normalizeDuration),
           // Every commit is synchronous, which satisfies each of these levels.
           define("synchronous_commit", "on", SettingDefinitions::normalizeCommitLevel),

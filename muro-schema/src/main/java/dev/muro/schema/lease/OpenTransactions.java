@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class OpenTransactions {
     private final Set<String> relationNames = ConcurrentHashMap.newKeySet();
     private volatile boolean hasTimestamp;
     private volatile boolean hasLocks;
+    private volatile List<Runnable> closeActions = List.of();
     private volatile List<Span> usedSpans = List.of(Span.USER);
     private final long startNanos = clock.getMonotonicNanos();
     private final Set<Dependencies> statements = ConcurrentHashMap.newKeySet();
@@ -144,8 +146,14 @@ public final class OpenTransactions {
           || (isCoveredBy(request) && !hasTimestamp && !hasLockedOnlyOutside(request.spans()));
     }
 
+    /** Runs {@code action} when the transaction ends. Only its own thread may call this. */
+    public void addCloseAction(Runnable action) {
+      closeActions = Stream.concat(closeActions.stream(), Stream.of(action)).toList();
+    }
+
     /** Idempotent. */
     public void close() {
+      closeActions.forEach(Runnable::run);
       registrations.remove(this);
     }
   }

@@ -42,7 +42,10 @@ public final class SystemKeys {
   public static final Span ADVISORY_LEASES =
       Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("advisory lease ")));
 
-  /** By job, a catalog version whose key spaces must not be cleared. */
+  /** The records of the replication slots. */
+  public static final Span SLOTS = Span.ofPrefix(createSlotKey(""));
+
+  /** By job or slot, a catalog version whose key spaces must not be cleared. */
   static final Span CLEARING_HOLDS = Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("hold ")));
 
   /** Where a restore keeps the backup's {@link #CATALOG} until all rows are written. */
@@ -95,6 +98,11 @@ public final class SystemKeys {
   /** Returns the key of the unspent join token whose secret has {@code secretHash}. */
   public static Bytes createJoinTokenKey(Bytes secretHash) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("join ").concat(secretHash));
+  }
+
+  /** Returns the key of the replication slot {@code name}. */
+  public static Bytes createSlotKey(String name) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("slot " + name));
   }
 
   /** Returns the key of the state of the batch {@code name}. */

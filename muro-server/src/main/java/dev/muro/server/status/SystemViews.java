@@ -2,6 +2,7 @@ package dev.muro.server.status;
 
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
+import dev.muro.engine.feed.FeedService;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.store.PlacementStore;
@@ -9,6 +10,7 @@ import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The views of the schema {@code muro}. */
@@ -20,7 +22,8 @@ public final class SystemViews implements SystemViewSource {
       CatalogLease catalog,
       AllocatorStore moves,
       PlacementStore placements,
-      StatusService status) {
+      StatusService status,
+      Supplier<FeedService> feed) {
     ClusterTopology topology = admin.getTopology();
     NodeViews nodeViews = new NodeViews(topology, status);
     views.addAll(
@@ -34,6 +37,8 @@ public final class SystemViews implements SystemViewSource {
             nodeViews.defineLinks(),
             nodeViews.defineLocalLinks(),
             StatementView.defineStatements(admin),
+            SlotViews.defineSlots(feed),
+            SlotViews.defineStreams(feed),
             SessionViews.defineLocks(admin.getSessions(), admin::indexCachedRelations),
             SessionViews.defineActivity(admin, () -> catalog.requireKnownCatalog().catalog())));
     views.addAll(LayoutViews.definePolicyViews(moves, placements, topology));

@@ -343,6 +343,9 @@ public sealed interface Statement {
   record SetTransaction(TransactionModes modes, boolean sessionDefault)
       implements SessionStatement {}
 
+  /** SET TRANSACTION SNAPSHOT. */
+  record SetSnapshot(String snapshotId) implements SessionStatement {}
+
   /**
    * SET [SESSION | LOCAL] name = value. SET TIME ZONE has the name "timezone".
    *

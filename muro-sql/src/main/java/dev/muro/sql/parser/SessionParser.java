@@ -100,7 +100,9 @@ final class SessionParser {
     if (tokens.accept("session", "authorization")) {
       return new Statement.SetVariable(SessionValues.USER, parseValues(), local);
     }
-    tokens.rejectUnsupported("transaction", "snapshot");
+    if (tokens.accept("transaction", "snapshot")) {
+      return new Statement.SetSnapshot(tokens.expectKind(Token.Kind.STRING));
+    }
     if (tokens.isAt("constraints")) {
       throw SqlErrors.createUnsupported("SET CONSTRAINTS");
     }

@@ -1,10 +1,10 @@
 package dev.muro.storage.mvcc;
 
 import dev.muro.common.Bytes;
-import org.jspecify.annotations.Nullable;
-import dev.muro.storage.segment.SealedRange;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.segment.SealedRange;
+import org.jspecify.annotations.Nullable;
 
 /** Finds changed keys without a change stream. It skips the column segments that have none. */
 public final class ChangeScan {
@@ -13,8 +13,8 @@ public final class ChangeScan {
   /** Receives each key that a scan reads. */
   public interface Visitor {
     /**
-     * Returns whether the scan continues. {@code changedKey} is null if the key has no version above
-     * the scan's timestamp.
+     * Returns whether the scan continues. {@code changedKey} is null if the key has no version
+     * above the scan's timestamp.
      */
     boolean visitKey(@Nullable Bytes changedKey);
   }
@@ -38,7 +38,8 @@ public final class ChangeScan {
           continue;
         }
       }
-      try (VersionCursor cursor = new VersionCursor(view, new Span(position, end), afterTimestamp)) {
+      try (VersionCursor cursor =
+          new VersionCursor(view, new Span(position, end), afterTimestamp)) {
         while (cursor.next()) {
           if (!visitor.visitKey(
               cursor.getNewestTimestamp() > afterTimestamp ? cursor.copyKey() : null)) {

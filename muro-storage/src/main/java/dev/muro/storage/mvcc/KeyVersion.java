@@ -21,7 +21,8 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
   }
 
   /** As above, without the versions above {@code timestamp}. */
-  public static List<KeyVersion> listVersions(StoreReader reader, Bytes key, long afterTimestamp, long timestamp) {
+  public static List<KeyVersion> listVersions(
+      StoreReader reader, Bytes key, long afterTimestamp, long timestamp) {
     List<KeyVersion> versions = new ArrayList<>(1);
     Bytes newest = reader.get(VersionCodec.encodeNewestKey(key));
     long nextTimestamp =

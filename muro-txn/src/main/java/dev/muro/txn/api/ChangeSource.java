@@ -1,8 +1,8 @@
 package dev.muro.txn.api;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.muro.common.Span;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The committed changes in this node's replicas. Thread-safe. */
 public interface ChangeSource {

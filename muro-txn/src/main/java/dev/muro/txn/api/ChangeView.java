@@ -1,10 +1,11 @@
 package dev.muro.txn.api;
 
 import dev.muro.common.Bytes;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The result of {@link ChangeSource#openChanges}. */
 public sealed interface ChangeView {
@@ -19,8 +20,8 @@ public sealed interface ChangeView {
   /** This node has no replica that can serve the spans now. */
   record Absent() implements ChangeView {}
 
-  /** The group may have collected some of the versions. */
-  record Collected() implements ChangeView {}
+  /** {@code group} may have collected some of the versions. */
+  record Collected(GroupId group) implements ChangeView {}
 
   /** The keys with a version in the requested range of timestamps. Thread-safe. */
   interface ChangedKeys {

@@ -1,18 +1,18 @@
 package dev.muro.txn.state;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
-import dev.muro.txn.api.ChangeView;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import java.util.stream.Stream;
+import dev.muro.txn.api.ChangeView;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that one replica has recently committed, with their timestamps. It is a cache of the
@@ -67,8 +67,8 @@ public final class ChangeStream {
   }
 
   /**
-   * Returns the keys with versions above {@code afterTimestamp} and up to {@code timestamp}, or null
-   * if the stream may lack some.
+   * Returns the keys with versions above {@code afterTimestamp} and up to {@code timestamp}, or
+   * null if the stream may lack some.
    */
   public ChangeView.@Nullable ChangedKeys findKeys(long afterTimestamp, long timestamp) {
     if (owner == null || afterTimestamp < startTimestamp) {

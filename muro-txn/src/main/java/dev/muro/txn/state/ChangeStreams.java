@@ -1,11 +1,12 @@
 package dev.muro.txn.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The {@link ChangeStream}s of a node that have readers. They share one memory limit, beyond which

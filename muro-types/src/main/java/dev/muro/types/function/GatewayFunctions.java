@@ -90,6 +90,7 @@ public final class GatewayFunctions {
 
   static void register(FunctionList functions) {
     LockFunctions.register(functions);
+    ReplicationFunctions.register(functions);
     functions.addVolatile("nextval", List.of(TEXT), INT8, GatewayFunctions::takeNextValue);
     functions.addVolatile("setval", List.of(TEXT, INT8), INT8, GatewayFunctions::setSequenceValue);
     functions.addVolatile(
@@ -193,6 +194,7 @@ public final class GatewayFunctions {
         || name.equals(PlanFunctions.PREFIX + LOCAL_VALUE)
         || MonitoringFunctions.needsCluster(name)
         || LockFunctions.isLockFunction(name)
+        || ReplicationFunctions.needsSession(name)
         || PrivilegeFunctions.NAMES.contains(name);
   }
 
@@ -280,7 +282,9 @@ public final class GatewayFunctions {
   }
 
   private static boolean hasSideEffects(String functionName) {
-    return SIDE_EFFECT_NAMES.contains(functionName) || LockFunctions.isLockFunction(functionName);
+    return SIDE_EFFECT_NAMES.contains(functionName)
+        || LockFunctions.isLockFunction(functionName)
+        || ReplicationFunctions.needsSession(functionName);
   }
 
   /**
@@ -444,7 +448,7 @@ public final class GatewayFunctions {
     return values[1];
   }
 
-  private static void prepareIrreversibleEffect(EvaluationContext context) {
+  static void prepareIrreversibleEffect(EvaluationContext context) {
     PendingRowAccess.checkEarlierRows(context);
     // Schema changes, which evaluate defaults, have no attempt.
     AttemptAccess attempt = context.findAttachment(AttemptAccess.class);

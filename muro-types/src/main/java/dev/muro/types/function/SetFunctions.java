@@ -43,7 +43,7 @@ public final class SetFunctions {
           ("unnest generate_series generate_subscripts string_to_table regexp_split_to_table"
                   + " regexp_matches json_array_elements jsonb_array_elements json_array_elements_text"
                   + " jsonb_array_elements_text json_each jsonb_each json_each_text jsonb_each_text"
-                  + " json_object_keys jsonb_object_keys")
+                  + " json_object_keys jsonb_object_keys pg_create_logical_replication_slot pg_replication_slot_advance")
               .split(" ", -1));
 
   /**
@@ -118,6 +118,14 @@ public final class SetFunctions {
     return NAMES.contains(name);
   }
 
+  /**
+   * Returns whether {@code name} has a slot's name and position. Outside FROM it has the latter.
+   */
+  public static boolean returnsSlotPosition(String name) {
+    return name.equals(ReplicationFunctions.CREATE_SLOT)
+        || name.equals(ReplicationFunctions.ADVANCE_SLOT);
+  }
+
   /** Returns the registered function that computes the rows of {@code name} as an array. */
   public static String getArrayFunctionName(String name) {
     return name.endsWith("_to_table")
@@ -132,6 +140,12 @@ public final class SetFunctions {
       return arguments.stream()
           .map(array -> buildColumn(builder, name, List.of(array), name))
           .toList();
+    }
+    if (returnsSlotPosition(name)) {
+      boolean createsSlot = name.equals(ReplicationFunctions.CREATE_SLOT);
+      Column position = buildColumn(builder, name, arguments, createsSlot ? "lsn" : "end_lsn");
+      return List.of(
+          buildColumn(builder, "slot_name", arguments.subList(0, 1), "slot_name"), position);
     }
     if (name.contains("_each")) {
       String keysFunction = name.substring(0, name.indexOf('_')) + "_object_keys";

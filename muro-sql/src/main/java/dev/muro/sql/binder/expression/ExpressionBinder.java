@@ -553,11 +553,11 @@ public sealed class ExpressionBinder permits SpellingRecorder {
     }
     List<SetFunctions.Column> columns =
         SetFunctions.buildColumns(builder, call.name(), bindAll(call.arguments()));
-    if (columns.size() > 1) {
+    if (columns.size() > 1 && !SetFunctions.returnsSlotPosition(call.name())) {
       throw SqlErrors.createUnsupported(call.name() + " with several columns outside FROM");
     }
     return context.defer(
-        new DeferredValue.Element(columns.getFirst().array()), columns.getFirst().type());
+        new DeferredValue.Element(columns.getLast().array()), columns.getLast().type());
   }
 
   private GroupingBinder requireGrouping() {

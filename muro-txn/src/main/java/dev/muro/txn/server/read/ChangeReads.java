@@ -1,21 +1,20 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.txn.server.Call;
-
-import dev.muro.txn.api.ChangeSource;
-import dev.muro.txn.state.ChangeStreams;
-import dev.muro.txn.api.ChangeView;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.txn.server.GroupContext;
 import dev.muro.common.GroupId;
-import dev.muro.txn.server.GroupServer;
-import java.util.List;
-import java.util.Map;
 import dev.muro.common.NodeId;
-import dev.muro.txn.routing.NodeServices;
+import dev.muro.common.Span;
+import dev.muro.txn.api.ChangeSource;
+import dev.muro.txn.api.ChangeView;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.common.Span;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.server.Call;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.GroupServer;
+import dev.muro.txn.state.ChangeStreams;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Opens the changes of this node's replicas. Only the methods of the interface are thread-safe. */
 public final class ChangeReads implements ChangeSource {
@@ -100,7 +99,7 @@ public final class ChangeReads implements ChangeSource {
       return new ChangeView.Absent();
     }
     return afterTimestamp < group.getLimits().collectionThreshold()
-        ? new ChangeView.Collected()
+        ? new ChangeView.Collected(group.getGroupId())
         : new ChangeView.Open(
             group.replica().getStore().openScanView(),
             group.state().getChanges().findKeys(afterTimestamp, timestamp));
