@@ -1,5 +1,6 @@
 package dev.muro.server.http;
 
+import io.netty.channel.Channel;
 import dev.muro.common.resource.DescriptorShare;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelHandlerContext;
@@ -67,6 +68,7 @@ public final class HttpListener implements Closeable {
           1, new DefaultThreadFactory("http", true), NioIoHandler.newFactory());
   private final Executor executor;
   private final Function<HttpRequest, HttpResponse> handler;
+  private final Channel serverChannel;
   private final InetSocketAddress address;
 
   /** A handler can outlast its connection. */
@@ -94,11 +96,12 @@ public final class HttpListener implements Closeable {
                 })
             .bind(port.address())
             .awaitUninterruptibly();
+    serverChannel = binding.channel();
     if (!binding.isSuccess()) {
       close();
-      throw binding.cause() instanceof IOException failure
-          ? failure
-          : new IOException("cannot listen on " + port.address(), binding.cause());
+      throw new IOException(
+          "cannot listen for HTTP on " + port.address() + ": " + binding.cause().getMessage(),
+          binding.cause());
     }
     address = (InetSocketAddress) binding.channel().localAddress();
   }
@@ -164,6 +167,10 @@ public final class HttpListener implements Closeable {
   /** Returns once the port is free. */
   @Override
   public void close() {
+    // A loop that is running a task can end without closing its channels.
+    if (serverChannel.isOpen()) {
+      serverChannel.close().awaitUninterruptibly();
+    }
     loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 }
