@@ -348,9 +348,7 @@ public final class GroupCaller {
       }
       // The other voters know of a new leader before the announcement may arrive here.
       List<NodeId> voters = route.descriptor().voters().stream().filter(node::isReachable).toList();
-      List<NodeId> candidates =
-          silentPeers.selectAnswering(voters, route.leader(), node.getMonotonicNanos());
-      return candidates.isEmpty() ? null : candidates.get(failureCount % candidates.size());
+      return silentPeers.chooseVoter(voters, route.leader(), failureCount, node.getMonotonicNanos());
     }
 
     private void handleResponse(NodeId peer, @Nullable Response response) {

@@ -1,5 +1,6 @@
 package dev.muro.txn.routing;
 
+import org.jspecify.annotations.Nullable;
 import dev.muro.common.NodeId;
 import dev.muro.txn.protocol.Timeouts;
 import java.util.HashMap;
@@ -10,6 +11,8 @@ import java.util.Map;
 final class SilentPeers {
   /** A held request is answered sooner. */
   private static final long SILENT_NANOS = 2 * Timeouts.HOLD_NANOS;
+
+  private static final int LEADER_ATTEMPT_INTERVAL = 3;
 
   /** For each peer, the send time of the first attempt since its last answer. */
   private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
@@ -31,11 +34,27 @@ final class SilentPeers {
   }
 
   /**
+   * Returns the target of the attempt after {@code failureCount} failures: each of {@code voters}
+   * in turn, or null if there is none. A turn through dozens would outlast the call, so {@code
+   * leader}, which may only have lacked its lease, gets every third attempt.
+   */
+  @Nullable NodeId chooseVoter(List<NodeId> voters, NodeId leader, int failureCount, long nowNanos) {
+    List<NodeId> candidates = selectAnswering(voters, leader, nowNanos);
+    if (candidates.size() > LEADER_ATTEMPT_INTERVAL
+        && failureCount % LEADER_ATTEMPT_INTERVAL == 1
+        && candidates.contains(leader)
+        && !isSilent(leader, nowNanos)) {
+      return leader;
+    }
+    return candidates.isEmpty() ? null : candidates.get(failureCount % candidates.size());
+  }
+
+  /**
    * Returns {@code voters} without the silent ones other than {@code leader}, unless none remains.
    * A replaced leader counts as reachable for 2 s, and an attempt there would take its full
    * timeout.
    */
-  List<NodeId> selectAnswering(List<NodeId> voters, NodeId leader, long nowNanos) {
+  private List<NodeId> selectAnswering(List<NodeId> voters, NodeId leader, long nowNanos) {
     List<NodeId> answering =
         voters.stream()
             .filter(voter -> voter.equals(leader) || !isSilent(voter, nowNanos))
