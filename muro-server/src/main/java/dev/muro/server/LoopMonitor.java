@@ -11,7 +11,8 @@ import java.time.Duration;
  * its sockets.
  */
 final class LoopMonitor {
-  private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long QUIET_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
   private static final long BACKLOG_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
   private final Environment environment;
@@ -25,10 +26,17 @@ final class LoopMonitor {
   }
 
   void scheduleProbe() {
+    scheduleProbe(/* isQuiet= */ false);
+  }
+
+  private void scheduleProbe(boolean isQuiet) {
+    long extraNanos = isQuiet ? QUIET_INTERVAL_NANOS - INTERVAL_NANOS : 0;
+    admission.deferNextTick(extraNanos);
+    readAdmission.deferNextTick(extraNanos);
     long intervalNanos =
         admission.getWaitingCount() + readAdmission.getWaitingCount() > 0
             ? BACKLOG_INTERVAL_NANOS
-            : IDLE_INTERVAL_NANOS;
+            : INTERVAL_NANOS + extraNanos;
     long dueNanos = environment.clock().getMonotonicNanos() + intervalNanos;
     environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
   }
@@ -39,6 +47,7 @@ final class LoopMonitor {
     admission.runTick(delayNanos);
     readAdmission.runTick(delayNanos);
     environment.controls().background().runTick(delayNanos);
-    scheduleProbe();
+    scheduleProbe(
+        delayNanos < BACKLOG_INTERVAL_NANOS && admission.isQuiet() && readAdmission.isQuiet());
   }
 }

@@ -78,6 +78,7 @@ public final class AdmissionQueue {
   private volatile long lastTickNanos;
   private volatile double demandFactor = 1;
   private volatile boolean isIdle;
+  private volatile long overdueTickNanos = OVERDUE_TICK_NANOS;
 
   /** Confined to {@link #runTick}, as are the following fields. */
   private long backlogStartNanos;
@@ -105,7 +106,7 @@ public final class AdmissionQueue {
   public @Nullable Permit tryAdmit(AdmissionClass type) {
     // A remote read ends before the next is decoded, so only the tick shows a backlog of them.
     boolean isLoopBehind =
-        !type.isLocal() && monotonicNanos.getAsLong() - lastTickNanos > OVERDUE_TICK_NANOS;
+        !type.isLocal() && monotonicNanos.getAsLong() - lastTickNanos > overdueTickNanos;
     boolean isPrepare = type == AdmissionClass.REMOTE_PREPARE;
     boolean isFirst = isPrepare ? getQueue(type).isEmpty() : waitingCount.get() == 0;
     return !started || (isFirst && !isLoopBehind && hasFreePermit(isPrepare))
@@ -145,6 +146,16 @@ public final class AdmissionQueue {
   /** Returns the last second's admitted, refused and waiting requests per admitted request. */
   public double getDemandFactor() {
     return demandFactor;
+  }
+
+  /** Returns whether the next tick may be late, since hardly any request has arrived lately. */
+  public boolean isQuiet() {
+    return isIdle && waitingCount.get() == 0 && admittedCount.sum() <= MAX_IDLE_REQUEST_COUNT;
+  }
+
+  /** Declares that the next tick is due {@code extraNanos} later than usual. */
+  public void deferNextTick(long extraNanos) {
+    overdueTickNanos = OVERDUE_TICK_NANOS + extraNanos;
   }
 
   /** Returns whether hardly any request has arrived in the last second. */

@@ -123,6 +123,11 @@ final class Candidate implements RoleState {
   }
 
   @Override
+  public boolean isQuiet(long nowNanos) {
+    return false;
+  }
+
+  @Override
   public void handlePause(long pauseNanos) {}
 
   @Override

@@ -153,6 +153,11 @@ final class Follower implements RoleState {
   }
 
   @Override
+  public boolean isQuiet(long nowNanos) {
+    return leaderHint != null && electionDeadlineNanos - nowNanos > Timing.LEASE_NANOS / 2;
+  }
+
+  @Override
   public void handlePause(long pauseNanos) {
     electionDeadlineNanos += pauseNanos;
   }

@@ -511,6 +511,13 @@ public final class Leader implements RoleState {
   }
 
   @Override
+  public boolean isQuiet(long nowNanos) {
+    return transferTarget == null
+        && lease.isValidFor(Timing.LEASE_NANOS / 2)
+        && replicators.values().stream().allMatch(Replicator::isQuiet);
+  }
+
+  @Override
   public void handlePause(long pauseNanos) {
     quorumDeadlineNanos += pauseNanos;
   }

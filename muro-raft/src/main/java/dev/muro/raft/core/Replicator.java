@@ -234,6 +234,10 @@ final class Replicator {
     }
   }
 
+  boolean isQuiet() {
+    return mode == Mode.PIPELINING && nextIndex > log.getLastIndex();
+  }
+
   private boolean isSilent(long nowNanos) {
     return nowNanos - responseNanos > Timing.LEASE_NANOS;
   }

@@ -13,6 +13,9 @@ sealed interface RoleState permits Follower, Candidate, Leader {
 
   void handleTick(long nowNanos);
 
+  /** Returns whether nothing depends on a tick before the next heartbeat is due. */
+  boolean isQuiet(long nowNanos);
+
   /** Postpones failure detection by {@code pauseNanos}, during which this node did not run. */
   void handlePause(long pauseNanos);
 

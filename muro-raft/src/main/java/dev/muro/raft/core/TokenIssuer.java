@@ -118,6 +118,10 @@ final class TokenIssuer {
     releaseNanos = replica.getNowNanos() + context.getTokenTiming().getBindingNanos();
   }
 
+  boolean hasToken() {
+    return token != null;
+  }
+
   void handleTick(long nowNanos) {
     if (!stopped && token != null) {
       reviewToken(token, nowNanos);

@@ -393,6 +393,7 @@ final class HostedGroup implements RaftGroup {
   public void campaign() {
     if (!closed) {
       replica.requestCampaign();
+      host.resumeTicks();
     }
   }
 

@@ -42,7 +42,8 @@ final class PeerOutages {
     unreachableSinceNanos.keySet().retainAll(unreachablePeers);
     unreachablePeers.forEach(peer -> unreachableSinceNanos.putIfAbsent(peer, nowNanos));
     isolationTimer.recordSample(
-        topology.includesHalfOfMembers(node -> !unreachablePeers.contains(node)));
+        2 * unreachablePeers.size() <= topology.getNodeIds().size()
+            || topology.includesHalfOfMembers(node -> !unreachablePeers.contains(node)));
   }
 
   /**

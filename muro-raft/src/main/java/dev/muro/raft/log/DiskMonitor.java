@@ -15,6 +15,7 @@ public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
 
   private static final long MEASUREMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long QUIET_MEASUREMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
   /** Far above a healthy sync, and short enough for a failover within 2 s. */
   private static final long HANG_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
@@ -121,8 +122,12 @@ public final class DiskMonitor {
     writeDurationNanos = 0;
   }
 
-  /** Advances by {@code elapsedNanos}, which must exclude pauses of this process. */
-  public void handleTick(long elapsedNanos) {
+  /**
+   * Advances by {@code elapsedNanos}, which must exclude pauses of this process.
+   *
+   * @param isQuiet whether all groups were idle meanwhile
+   */
+  public void handleTick(long elapsedNanos, boolean isQuiet) {
     if (writeRunning && writeDurationNanos < HANG_TIMEOUT_NANOS) {
       writeDurationNanos += elapsedNanos;
       if (writeDurationNanos >= HANG_TIMEOUT_NANOS) {
@@ -137,7 +142,9 @@ public final class DiskMonitor {
       slowWrites = SlowWrites.NONE;
     }
     nanosSinceMeasurement += elapsedNanos;
-    if (!measuring && nanosSinceMeasurement >= MEASUREMENT_INTERVAL_NANOS) {
+    long intervalNanos =
+        isQuiet && hasSpareSpace() ? QUIET_MEASUREMENT_INTERVAL_NANOS : MEASUREMENT_INTERVAL_NANOS;
+    if (!measuring && nanosSinceMeasurement >= intervalNanos) {
       measuring = true;
       nanosSinceMeasurement = 0;
       environment

@@ -79,7 +79,7 @@ public final class FreshnessArchive {
   /** Returns this node and the next ones of its site. */
   private List<NodeId> listClockNodes() {
     List<NodeId> siteNodes =
-        new ArrayList<>(node.listNodes().stream().filter(node::isInSameSite).toList());
+        new ArrayList<>(node.listSiteNodes());
     Collections.rotate(siteNodes, -siteNodes.indexOf(node.getSelf()));
     return siteNodes.stream().limit(MAX_CLOCK_COUNT).toList();
   }
