@@ -67,7 +67,10 @@ public final class IdlePolling {
     return POLLERS.containsKey(threadId);
   }
 
-  /** Polls on {@code cpus} whenever that gains, unless a CPU quota would be charged for it. No gain was measured on a single CPU, where all background threads would compete with the poller. */
+  /**
+   * Polls on {@code cpus} whenever that gains, unless a CPU quota would be charged for it. No gain
+   * was measured on a single CPU, where all background threads would compete with the poller.
+   */
   static void startThreads(List<Integer> cpus) {
     if (!Boolean.parseBoolean(System.getProperty(ENABLED_PROPERTY, "true"))
         || cpus.size() == 1

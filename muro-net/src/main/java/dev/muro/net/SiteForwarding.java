@@ -4,9 +4,11 @@ import dev.muro.common.Clock;
 import dev.muro.common.NodeId;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,12 @@ final class SiteForwarding {
   /** Forwarding this many messages takes about as much CPU time as a handshake. */
   private static final int BUSY_MESSAGES_PER_WINDOW = 64;
 
+  /**
+   * A query or a schema change makes the flows between its node and all others busy at once. Their
+   * thresholds vary up to this, so that the node does not get hundreds of handshakes together.
+   */
+  private static final int MAX_BUSY_QUERY_MESSAGES_PER_WINDOW = 8 * BUSY_MESSAGES_PER_WINDOW;
+
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Shorter than the time after which the transport closes an idle connection. */
@@ -34,16 +42,16 @@ final class SiteForwarding {
 
   private static final class Flow {
     private long windowEndNanos;
-    private int messageCount;
+    private int remainingMessageCount;
     volatile long directUntilNanos;
 
     /** Counts a forwarded message. Returns true once in each window in which the flow is busy. */
-    synchronized boolean countMessage(long nowNanos) {
+    synchronized boolean countMessage(long nowNanos, LongToIntFunction thresholdOfWindow) {
       if (nowNanos >= windowEndNanos) {
         windowEndNanos = nowNanos + WINDOW_NANOS;
-        messageCount = 0;
+        remainingMessageCount = thresholdOfWindow.applyAsInt(nowNanos);
       }
-      return ++messageCount == BUSY_MESSAGES_PER_WINDOW;
+      return --remainingMessageCount == 0;
     }
   }
 
@@ -83,13 +91,22 @@ final class SiteForwarding {
       return null;
     }
     flow.directUntilNanos = 0;
-    if (flow.countMessage(nowNanos)) {
+    if (flow.countMessage(nowNanos, startNanos -> drawThreshold(peer, trafficClass, startNanos))) {
       connectionOpener.accept(peer, trafficClass);
     }
     NodeId forwarder = findForwarder(peer);
     return forwarder == null && isStarting() && !isReachable.test(peer)
         ? grid.getNeighborsIn(grid.getTopology().getSiteOf(peer)).getFirst()
         : forwarder;
+  }
+
+  private int drawThreshold(NodeId peer, TrafficClass trafficClass, long windowStartNanos) {
+    long seed =
+        windowStartNanos ^ ((long) grid.getSelf().value() << 48) ^ ((long) peer.value() << 32);
+    return trafficClass == TrafficClass.QUERY
+        ? new SplittableRandom(seed)
+            .nextInt(BUSY_MESSAGES_PER_WINDOW, MAX_BUSY_QUERY_MESSAGES_PER_WINDOW)
+        : BUSY_MESSAGES_PER_WINDOW;
   }
 
   /**

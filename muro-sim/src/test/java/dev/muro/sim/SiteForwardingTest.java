@@ -74,6 +74,20 @@ class SiteForwardingTest {
   }
 
   @Test
+  void queryOnAllNodesOpensFewConnections() {
+    for (int round = 0; round < 80; round++) {
+      for (NodeId node : TOPOLOGY.getNodeIds()) {
+        transports.getFirst().send(node, Service.TXN, TrafficClass.QUERY, Bytes.of(1));
+      }
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(receivers).hasSize(80 * TOPOLOGY.getNodeIds().size());
+    assertThat(firstHops.stream().distinct().filter(node -> !GRID.getNeighbors().contains(node)))
+        .hasSizeBetween(1, 10);
+  }
+
+  @Test
   void messagesArriveWithAnyNumberOfFailedForwarders() {
     for (NodeId forwarder : FORWARDERS) {
       simulation.getNode(forwarder).crash();

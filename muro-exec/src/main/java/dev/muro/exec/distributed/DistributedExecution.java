@@ -44,6 +44,9 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many lost nodes all tasks run at the gateway, which reads through the leaders. */
   private static final int MAX_LOST_NODES = 3;
 
+  /** A large cluster loses more nodes at once, and its gateway could hardly read all of it. */
+  private static final int NODES_PER_LOST_ATTEMPT = 32;
+
   /** After this many restarts for moved data, the tasks read it over the network. */
   private static final int MAX_MOVE_RESTARTS = 3;
 
@@ -81,6 +84,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final OperatorFactory root;
   private final KvSnapshot snapshot;
   private final CopySource copies;
+  private final int maxLostAttemptCount;
   private final boolean isLarge;
   private final boolean mayResume;
   private final boolean isBlocking;
@@ -125,6 +129,10 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         !isBlocking && !snapshot.isStale() && (!isRepeatable || hasSort(definition.plan()));
     this.mayResume = !isBlocking && !snapshot.isStale();
     this.output = new OutputLog(service.getMemoryPool(), collectRandomColumns(definition.plan()));
+    this.maxLostAttemptCount =
+        Math.max(
+            MAX_LOST_NODES,
+            service.getNode().topology().getNodeIds().size() / NODES_PER_LOST_ATTEMPT);
     this.service = service;
     this.definition = definition;
     this.root = root;
@@ -170,7 +178,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         return batch;
       } catch (NodeLostException e) {
         lossAfterOutput = phase.get() == Phase.HAS_OUTPUT ? e : lossAfterOutput;
-        if ((lossAfterOutput != null && !mayResume) || lostAttemptCount == MAX_LOST_NODES) {
+        if ((lossAfterOutput != null && !mayResume) || lostAttemptCount == maxLostAttemptCount) {
           throw e;
         }
         lostAttemptCount++;
@@ -264,7 +272,9 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private Operator startAttempt() {
     // Only the gateway can read a stale snapshot: other nodes may lack a copy that is old enough.
     boolean isLocal =
-        snapshot.isStale() || lostAttemptCount == MAX_LOST_NODES || placement == Placement.GATEWAY;
+        snapshot.isStale()
+            || lostAttemptCount == maxLostAttemptCount
+            || placement == Placement.GATEWAY;
     boolean mayRestart = moveRestartCount < MAX_MOVE_RESTARTS;
     // If the slowness moves from node to node, further attempts would only add to it.
     boolean mayAvoidNode = mayRestart && slowRestartCount < MAX_SLOW_RESTARTS;

@@ -52,6 +52,11 @@ final class DialQueue<T> {
     return null;
   }
 
+  boolean isWaiting(SiteId site, T dial) {
+    Queue<T> dials = waitingDials.get(site);
+    return dials != null && dials.contains(dial);
+  }
+
   /** Idempotent. */
   void finishDial(T dial) {
     runningDials.remove(dial);

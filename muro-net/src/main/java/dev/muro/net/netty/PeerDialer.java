@@ -87,6 +87,11 @@ final class PeerDialer {
     }
   }
 
+  /** Returns whether the dial for {@code link} waits for the end of other handshakes. */
+  boolean isWaiting(PeerLink link) {
+    return reachablePeerDials.isWaiting(topology.getSiteOf(link.peer), link);
+  }
+
   /** Records that the peer has answered the hello of the connection dialed for {@code link}. */
   void recordHandshake(PeerLink link) {
     failureCounts.remove(link);

@@ -10,7 +10,6 @@ import io.netty.channel.Channel;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,13 +47,13 @@ final class PeerLink {
   /** The value of {@code pingIntervalTicks} for a peer that is no neighbor. */
   static final int ON_DEMAND = 0;
 
-  /** What the links of one node share. {@code dialer} gets a link that may need a connection. */
+  /** What the links of one node share. */
   record Context(
       NettyEventLoop loop,
       SendBudget budget,
       Reachability reachability,
       ClusterTopology topology,
-      Consumer<PeerLink> dialer) {}
+      PeerDialer dialer) {}
 
   final NodeId peer;
   final TrafficClass trafficClass;
@@ -81,6 +80,9 @@ final class PeerLink {
 
   /** The ticks for which the queue has waited for a connection. */
   private int disconnectedTickCount;
+
+  /** Whether this node's other dials have caused some of that wait, and not the peer. */
+  private boolean wasDialDelayed;
 
   private @Nullable PeerConnection connection;
 
@@ -138,7 +140,7 @@ final class PeerLink {
     if (offerMembershipChanges() && queue.offerFrame(frame)) {
       scheduleFlush();
       if (connection == null) {
-        context.dialer().accept(this);
+        context.dialer().dialIfNeeded(this);
       }
     } else if (!overflowLogged) {
       overflowLogged = true;
@@ -239,10 +241,15 @@ final class PeerLink {
     if (connection == null) {
       recordInput();
       disconnectedTickCount = hasQueuedFrames() ? disconnectedTickCount + 1 : 0;
+      wasDialDelayed =
+          disconnectedTickCount > 0 && (wasDialDelayed || context.dialer().isWaiting(this));
       if (disconnectedTickCount >= MAX_DISCONNECTED_QUEUE_TICKS) {
         disconnectedTickCount = 0;
         queue.clear();
-        recordReachability(false);
+        if (!wasDialDelayed) {
+          recordReachability(false);
+        }
+        wasDialDelayed = false;
       }
       return;
     }

@@ -1,8 +1,8 @@
 package dev.muro.server.http;
 
-import io.netty.channel.Channel;
 import dev.muro.common.resource.DescriptorShare;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;

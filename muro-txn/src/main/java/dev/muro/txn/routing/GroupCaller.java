@@ -348,7 +348,8 @@ public final class GroupCaller {
       }
       // The other voters know of a new leader before the announcement may arrive here.
       List<NodeId> voters = route.descriptor().voters().stream().filter(node::isReachable).toList();
-      return silentPeers.chooseVoter(voters, route.leader(), failureCount, node.getMonotonicNanos());
+      return silentPeers.chooseVoter(
+          voters, route.leader(), failureCount, node.getMonotonicNanos());
     }
 
     private void handleResponse(NodeId peer, @Nullable Response response) {

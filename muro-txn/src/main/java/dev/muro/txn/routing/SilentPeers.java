@@ -1,11 +1,11 @@
 package dev.muro.txn.routing;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.NodeId;
 import dev.muro.txn.protocol.Timeouts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The peers that have left this node's attempts unanswered. Confined to the node loop. */
 final class SilentPeers {
@@ -38,7 +38,8 @@ final class SilentPeers {
    * in turn, or null if there is none. A turn through dozens would outlast the call, so {@code
    * leader}, which may only have lacked its lease, gets every third attempt.
    */
-  @Nullable NodeId chooseVoter(List<NodeId> voters, NodeId leader, int failureCount, long nowNanos) {
+  @Nullable NodeId chooseVoter(
+      List<NodeId> voters, NodeId leader, int failureCount, long nowNanos) {
     List<NodeId> candidates = selectAnswering(voters, leader, nowNanos);
     if (candidates.size() > LEADER_ATTEMPT_INTERVAL
         && failureCount % LEADER_ATTEMPT_INTERVAL == 1

@@ -78,8 +78,7 @@ public final class FreshnessArchive {
 
   /** Returns this node and the next ones of its site. */
   private List<NodeId> listClockNodes() {
-    List<NodeId> siteNodes =
-        new ArrayList<>(node.listSiteNodes());
+    List<NodeId> siteNodes = new ArrayList<>(node.listSiteNodes());
     Collections.rotate(siteNodes, -siteNodes.indexOf(node.getSelf()));
     return siteNodes.stream().limit(MAX_CLOCK_COUNT).toList();
   }
