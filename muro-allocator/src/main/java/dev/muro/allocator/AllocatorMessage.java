@@ -4,6 +4,7 @@ import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.OperationSample;
+import dev.muro.common.AddedField;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.planner.workload.StatementCount;
@@ -25,7 +26,8 @@ sealed interface AllocatorMessage {
       NodeId leader,
       long sizeBytes,
       Map<Integer, Long> bytesByKeySpace,
-      @Nullable List<SizeSample> sizeSamples) {
+      @Nullable List<SizeSample> sizeSamples,
+      @AddedField List<NodeId> laggingVoters) {
     /** Returns this report with what it omits from the {@code previous} one of its group. */
     LedGroup completeFrom(LedGroup previous) {
       return sizeSamples != null
@@ -36,7 +38,8 @@ sealed interface AllocatorMessage {
               leader,
               sizeBytes,
               bytesByKeySpace.isEmpty() ? previous.bytesByKeySpace : bytesByKeySpace,
-              previous.sizeSamples);
+              previous.sizeSamples,
+              laggingVoters);
     }
   }
 

@@ -150,10 +150,12 @@ final class DesignLoop {
                   double durationSeconds = getNowSeconds() - startSeconds;
                   nextRoundSeconds =
                       getNowSeconds()
-                          + Math.clamp(
-                              PAUSE_FACTOR * durationSeconds,
-                              MIN_INTERVAL_SECONDS,
-                              maxPauseSeconds);
+                          + Math.max(
+                              durationSeconds / GlobalAllocator.MAX_SEARCH_FRACTION,
+                              Math.clamp(
+                                  PAUSE_FACTOR * durationSeconds,
+                                  MIN_INTERVAL_SECONDS,
+                                  maxPauseSeconds));
                   if (failure != null) {
                     LOG.error("the design search failed; the tables are unchanged", failure);
                     return;

@@ -76,7 +76,7 @@ final class GlobalAllocator {
   /**
    * Long rounds are spaced so that they take this fraction of the time, or half after a failure.
    */
-  private static final double MAX_SEARCH_FRACTION = 0.1;
+  static final double MAX_SEARCH_FRACTION = 0.1;
 
   /** The search's memory is stored after each decision, and otherwise this often. */
   private static final int MEMORY_SAVE_ROUNDS = 15;
@@ -561,7 +561,8 @@ final class GlobalAllocator {
                 Assignment.of(route),
                 report.sizeBytes(),
                 report.bytesByKeySpace(),
-                Objects.requireNonNullElse(report.sizeSamples(), List.of())));
+                Objects.requireNonNullElse(report.sizeSamples(), List.of()),
+                report.laggingVoters()));
       }
     }
     return groups;

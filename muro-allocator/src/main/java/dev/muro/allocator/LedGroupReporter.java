@@ -12,6 +12,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.raft.FollowerStatus;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.GroupStatus;
@@ -60,6 +61,10 @@ final class LedGroupReporter {
     private long reportIndex;
     private long groupBytes;
     private boolean isRunning;
+
+    /** The highest index that a follower had applied at the previous report. */
+    private long appliedIndex;
+
     private boolean areSizesReported;
 
     /** The refreshes since the samples have changed, or the allocator has moved. */
@@ -99,7 +104,7 @@ final class LedGroupReporter {
                 estimate.areSizesReported = false;
               });
     }
-    boolean omitsUnchanged = topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS);
+    boolean usesAddedFields = topology.isActive(ClusterFeature.ALLOCATOR_MEASUREMENTS);
     Map<GroupId, Estimate> refreshed = new HashMap<>();
     List<AllocatorMessage.LedGroup> groups = new ArrayList<>();
     for (GroupStatus status : dependencies.admin().getLedGroups()) {
@@ -116,17 +121,35 @@ final class LedGroupReporter {
               group.generation(),
               self,
               Math.max(status.sizeBytes(), estimate.sizes.sumBytes()),
-              estimate.areSizesReported && omitsUnchanged
+              estimate.areSizesReported && usesAddedFields
                   ? Map.of()
                   : estimate.sizes.bytesByKeySpace(),
               !estimate.areSizesReported
-                      && (estimate.sampleAge % RESEND_INTERVAL_REFRESHES < 2 || !omitsUnchanged)
+                      && (estimate.sampleAge % RESEND_INTERVAL_REFRESHES < 2 || !usesAddedFields)
                   ? estimate.sizes.samples()
-                  : null));
+                  : null,
+              usesAddedFields ? listLaggingVoters(status, estimate) : List.of()));
       estimate.areSizesReported = true;
     }
     estimates = refreshed;
     return groups;
+  }
+
+  private static List<NodeId> listLaggingVoters(GroupStatus status, Estimate estimate) {
+    List<NodeId> lagging =
+        status.followers().stream()
+            .filter(
+                follower ->
+                    !follower.recovering()
+                        && !follower.needsSnapshot()
+                        && follower.appliedIndex() > 0
+                        && follower.appliedIndex() < estimate.appliedIndex)
+            .map(FollowerStatus::node)
+            .filter(status.descriptor().voters()::contains)
+            .toList();
+    estimate.appliedIndex =
+        status.followers().stream().mapToLong(FollowerStatus::appliedIndex).max().orElse(0);
+    return lagging;
   }
 
   private void refreshIfDue(Estimate estimate, long groupBytes) {

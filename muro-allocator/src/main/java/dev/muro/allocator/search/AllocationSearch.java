@@ -58,7 +58,7 @@ public final class AllocationSearch {
       }
     }
     planStorage(round, workload);
-    new GroupMerger(round).planMerges();
+    new GroupMerger(round).planMerges(!workload.bulkBatches().isEmpty());
     evaluator.recordDecisions(round, workload);
     followsSpikes = round.hasCompetingSites;
     return round.listDecisions();
@@ -90,6 +90,9 @@ public final class AllocationSearch {
           sizes.planGroup(group, hasClients);
         }
       }
+    }
+    if (!workload.bulkBatches().isEmpty()) {
+      histories.slowFollowers.planMoves(round);
     }
     new DiskBalancer(round).planMoves();
     new EmptyNodeFiller(round, bulkLoads).planMoves(!workload.bulkBatches().isEmpty());

@@ -12,6 +12,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.cost.PlacementCosts;
 import dev.muro.replica.GroupDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,6 +57,8 @@ final class BulkLoadPlanner {
   /** Empty while the system group has not been reported. */
   private final Set<NodeId> systemLeaders = new HashSet<>();
 
+  private final Set<NodeId> systemVoters = new HashSet<>();
+
   private final Map<NodeId, Integer> copyCounts = new HashMap<>();
 
   /** The planned nodes of the groups that have been placed at the site that loads them. */
@@ -72,6 +75,7 @@ final class BulkLoadPlanner {
           .forEach(node -> copyCounts.merge(node, 1, Integer::sum));
       if (group.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
         systemLeaders.add(leader);
+        systemVoters.addAll(round.cluster.getPlannedAssignment(group).voters());
       }
       MoveHistory history = round.histories.getHistory(group);
       if (history.getLoaderSite() != null && history.hasSpread()) {
@@ -145,7 +149,7 @@ final class BulkLoadPlanner {
    */
   void planGroup(GroupState group, boolean hasClients) {
     // The owner of the last keys receives all new tables, whatever its other tables need.
-    if (!hasClients || group.spans().getLast().end().equals(Span.USER.end())) {
+    if (!hasClients || group.ownsLastKeys()) {
       followLoaders(group);
 
       if (hasClients && round.isIdle(group)) {
@@ -158,8 +162,52 @@ final class BulkLoadPlanner {
         && group.sizeBytes() <= MAX_MOVED_BYTES
         && !group.id().equals(GroupDescriptor.SYSTEM_GROUP)
         && !round.histories.getHistory(group).isSplitForLoad()
+        && !awaitsLoaders(group)
         && round.alignment.findAnchor(group).isEmpty()) {
       spreadFollowers(group);
+    }
+    if (loadedKeySpaceIdsByGroup.isEmpty()
+        && !hasClients
+        && round.isIdle(group)
+        && group.ownsLastKeys()) {
+      leaveSystemNodes(group);
+    }
+  }
+
+  /** Returns whether a copy could delay a split that takes some site's load off {@code group}. */
+  private boolean awaitsLoaders(GroupState group) {
+    MoveHistory history = round.histories.getHistory(group);
+    return !history.isPlacedByLoad()
+        && loadedKeySpaceIdsByGroup.containsKey(group.id())
+        && (group.spans().size() == 1
+            || history.getQuietSeconds() < SitePressure.CONFIRMATION_SECONDS);
+  }
+
+  /**
+   * The group of the next tables takes every load at first. It leaves the nodes of the system group
+   * while it is empty, so that it starves no catalog.
+   */
+  private void leaveSystemNodes(GroupState group) {
+    Assignment target = group.assignment();
+    for (NodeId voter : group.assignment().voters()) {
+      SiteId site = round.topology.getSiteOf(voter);
+      if (systemVoters.contains(voter)
+          && round.topology.getNodesOf(site).size() > PlacementCosts.READING_NODE_COUNT) {
+        List<NodeId> excluded =
+            Stream.concat(systemVoters.stream(), target.voters().stream()).toList();
+        target =
+            target.replaceNode(
+                voter,
+                round
+                    .nodeChooser
+                    .findLeastLoaded(site, group, excluded)
+                    .filter(round.cluster.siteNodes()::isServing)
+                    .orElse(voter));
+      }
+    }
+    if (!target.equals(group.assignment()) && CopyLimits.isNegligible(group, target)) {
+      round.reassignGroup(
+          group, target, Decision.Kind.REBALANCE, "keep new tables apart from the catalog", 0);
     }
   }
 

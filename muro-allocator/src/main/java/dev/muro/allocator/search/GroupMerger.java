@@ -6,12 +6,15 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.cost.Placement;
 import dev.muro.replica.GroupDescriptor;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Returns detached rows to their family's group, and merges groups that need not be apart. */
@@ -47,7 +50,11 @@ final class GroupMerger {
     this.sizeLimits = new SizeLimits(round);
   }
 
-  void planMerges() {
+  /**
+   * Groups of dropped tables wait while {@code isLoading}, since their moves would disturb that.
+   */
+  void planMerges(boolean isLoading) {
+
     Map<MergeKey, GroupState> targets = new HashMap<>();
     Map<RangeKey, GroupWorkload> firstRanges = new HashMap<>();
     for (GroupWorkload group : round.groups) {
@@ -64,8 +71,7 @@ final class GroupMerger {
             state, parts, "separate the rows whose parent rows are in other groups", 0);
       } else if (anchor.isPresent()) {
         rejoinAnchor(group, anchor.get());
-      } else if (!round.cluster.families().coversTable(state.spans())) {
-        removeEmptyGroup(state);
+
       } else if (group.traffic().isSignificant()
           && isQuiet(state, MERGE_QUIET_SECONDS)
           && !awaitsReturningClients(state)
@@ -93,6 +99,9 @@ final class GroupMerger {
           }
         }
       }
+    }
+    if (!isLoading) {
+      removeEmptyGroups();
     }
   }
 
@@ -200,16 +209,47 @@ final class GroupMerger {
         .anyMatch(site -> anchorSites.contains(site) && !groupSites.contains(site));
   }
 
-  private void removeEmptyGroup(GroupState group) {
+  /**
+   * Joins them in pairs, so that no node receives many. The last one joins the next tables' group.
+   */
+  private void removeEmptyGroups() {
     // Constrained keys outside a table still hold rows.
-    if (isQuiet(group, MERGE_QUIET_SECONDS)
-        && round.getConstraint(group).equals(PlacementConstraint.NONE)) {
-      // The owner of the last keys receives all new tables, so it stays in any case.
-      round.cluster.groups().stream()
-          .filter(other -> other.spans().getLast().end().equals(Span.USER.end()))
-          .filter(other -> !other.id().equals(group.id()) && isQuiet(other, REJOIN_QUIET_SECONDS))
-          .findFirst()
-          .ifPresent(target -> joinGroup(target, group, "the group's tables were dropped"));
+    Map<Set<NodeId>, List<GroupState>> groupsByVoters =
+        round.cluster.groups().stream()
+            .filter(
+                group ->
+                    !group.id().equals(GroupDescriptor.SYSTEM_GROUP)
+                        && !round.cluster.families().coversTable(group.spans())
+                        && round.getConstraint(group).equals(PlacementConstraint.NONE)
+                        && !group.ownsLastKeys())
+            .collect(
+                Collectors.groupingBy(
+                    group -> Set.copyOf(round.cluster.getPlannedAssignment(group).voters()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    List<GroupState> singleGroups = new ArrayList<>();
+    for (List<GroupState> groups : groupsByVoters.values()) {
+      if (groups.size() == 1) {
+        singleGroups.addAll(groups);
+      } else {
+        joinPairs(groups);
+      }
+    }
+    if (groupsByVoters.size() == 1 && singleGroups.size() == 1) {
+      round.cluster.groups().stream().filter(GroupState::ownsLastKeys).forEach(singleGroups::add);
+    }
+    joinPairs(singleGroups);
+  }
+
+  /** The first of each pair joins the second. */
+  private void joinPairs(List<GroupState> groups) {
+    for (int index = 0; index + 1 < groups.size(); index += 2) {
+      GroupState source = groups.get(index);
+      GroupState target = groups.get(index + 1);
+      if (isQuiet(source, MERGE_QUIET_SECONDS)
+          && isQuiet(target, target.ownsLastKeys() ? REJOIN_QUIET_SECONDS : MERGE_QUIET_SECONDS)) {
+        joinGroup(target, source, "the group's tables were dropped");
+      }
     }
   }
 

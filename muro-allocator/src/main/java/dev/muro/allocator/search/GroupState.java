@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
  *
  * @param bytesByKeySpace the stored bytes of each table part and index; empty until estimated
  * @param sizeSamples the distribution of those bytes over the keys; empty for a small group
+ * @param laggingVoters the followers that are a report behind the fastest one in applying the log
  */
 public record GroupState(
     GroupId id,
@@ -18,7 +20,8 @@ public record GroupState(
     Assignment assignment,
     long sizeBytes,
     Map<Integer, Long> bytesByKeySpace,
-    List<SizeSample> sizeSamples) {
+    List<SizeSample> sizeSamples,
+    List<NodeId> laggingVoters) {
   /** A smaller group is never split for its size, and so needs no {@code sizeSamples}. */
   public static final long MIN_SPLIT_BYTES = 32L << 20;
 
@@ -29,7 +32,12 @@ public record GroupState(
       Assignment assignment,
       long sizeBytes,
       Map<Integer, Long> bytesByKeySpace) {
-    this(id, spans, assignment, sizeBytes, bytesByKeySpace, List.of());
+    this(id, spans, assignment, sizeBytes, bytesByKeySpace, List.of(), List.of());
+  }
+
+  /** Returns whether this group receives all new tables. */
+  boolean ownsLastKeys() {
+    return spans.getLast().end().equals(Span.USER.end());
   }
 
   /** Returns the {@code sizeSamples} without those from before a split. */

@@ -26,6 +26,7 @@ final class MoveHistories {
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
   final SitePressure pressure = new SitePressure();
+  final SlowFollowers slowFollowers = new SlowFollowers();
   final FileSystems fileSystems = new FileSystems();
   final CpuCurveFitter cpuCurves;
   final OriginCensus census = new OriginCensus();

@@ -72,7 +72,7 @@ final class MoveHistory {
   final LullDetector lulls = new LullDetector();
   final CompetingSites competingSites = new CompetingSites();
 
-  /** The nodes that have given up their copies for disk space. */
+  /** The nodes that have given up their copies for disk space, or for a load. */
   final Set<NodeId> evictingNodes = new HashSet<>();
 
   private double maxSpanningCommitsPerSecond;

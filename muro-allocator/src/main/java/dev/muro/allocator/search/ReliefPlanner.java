@@ -122,7 +122,14 @@ final class ReliefPlanner {
               : keySpaceIds.stream()
                   .map(round.cluster.families()::getFamily)
                   .anyMatch(ownFamilies::contains);
+      // A transfer disturbs a peak more than the leader of a group without requests does.
+      boolean isWorthwhile =
+          group.traffic().isSignificant()
+              || round.histories.pressure.getRecentUtilization(site)
+                  <= PlacementCosts.MAX_UNCONTENDED_UTILIZATION
+              || round.cluster.getResources(state.assignment().leader()).isSaturatedByRequests();
       if (!isOwn
+          && isWorthwhile
           && !keySpaceIds.isEmpty()
           && round.isMovable(state)
           && !round.histories.getHistory(state).hasBeenAtHome()

@@ -22,7 +22,8 @@ final class SitePressure {
   /** A saturated node is an outlier if its utilization exceeds its site's mean by this much. */
   private static final double MIN_OUTLIER_EXCESS = 0.25;
 
-  private static final double BOTTLENECK_CONFIRMATION_SECONDS = 10;
+  /** A saturation that lasts this long is no pause, compilation or single query. */
+  static final double CONFIRMATION_SECONDS = 10;
 
   /** The integral of the planned load above the cap that the noise of one window does not reach. */
   private static final double MAX_EXCESS_LOAD_SECONDS = 2;
@@ -175,8 +176,7 @@ final class SitePressure {
         || !resources.isSaturatedByRequests()
         || resources.utilization() < getSite(site).recentUtilization + MIN_OUTLIER_EXCESS) {
       saturatedSeconds.remove(node);
-    } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum)
-        >= BOTTLENECK_CONFIRMATION_SECONDS) {
+    } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum) >= CONFIRMATION_SECONDS) {
       remainingOutlierSeconds.put(node, SPREAD_MEMORY_SECONDS);
     }
   }
@@ -193,11 +193,11 @@ final class SitePressure {
 
   /** Returns whether the busiest leader of {@code id} has been saturated under its present load. */
   boolean hasSaturatedLeader(SiteId id) {
-    return getSite(id).saturatedLeaderSeconds >= BOTTLENECK_CONFIRMATION_SECONDS;
+    return getSite(id).saturatedLeaderSeconds >= CONFIRMATION_SECONDS;
   }
 
   boolean hasBottleneck(SiteId id) {
-    return getSite(id).bottleneckSeconds >= BOTTLENECK_CONFIRMATION_SECONDS;
+    return getSite(id).bottleneckSeconds >= CONFIRMATION_SECONDS;
   }
 
   /** Returns the utilization of {@code id} at its recent peak of requests, or 0 without one. */

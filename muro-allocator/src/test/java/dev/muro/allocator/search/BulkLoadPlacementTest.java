@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
@@ -94,6 +95,33 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     cluster.run(100, createPaydayLoad(34_000, 1));
     assertRegionalLayout();
     assertThat(LongStream.range(0, 5).mapToObj(this::getRegionPlacement)).isEqualTo(loaded);
+  }
+
+  @Test
+  void saturatedFollowerThatThrottlesALoadIsReplacedOnce() {
+    createBank(SITE_COUNT, 5_000_000);
+    List<SyntheticCluster.Source> loaders =
+        IntStream.range(0, SITE_COUNT).mapToObj(site -> createLoader(site, site)).toList();
+    cluster.run(30, loaders);
+    NodeId follower = cluster.topology.getNodesOf(new SiteId(0)).getFirst();
+    Bytes key = SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 2L, 0L);
+    assertThat(cluster.getOwner(key).assignment().voters()).contains(follower);
+    cluster.laggingNodes.add(follower);
+    cluster.setRegionBytes(300_000_000);
+    assertThat(cluster.run(60, loaders))
+        .as("moves while the link is the limit")
+        .noneMatch(move -> move.decision().reason().contains("throttles"));
+
+    cluster.resources.put(follower, new NodeResources(2, 1L << 40, 1));
+    List<SyntheticCluster.Move> moves = cluster.run(200, loaders);
+
+    assertThat(cluster.getOwner(key).assignment().voters()).doesNotContain(follower);
+    assertThat(getRegionPlacement(2).copies()).contains(new SiteId(findNearestSite(2)));
+    assertThat(moves).extracting(move -> move.decision().groupId()).doesNotHaveDuplicates();
+    // The node's other groups may keep up once one has left.
+    for (int index = 1; index < moves.size(); index++) {
+      assertThat(moves.get(index).startSecond()).isGreaterThan(moves.get(index - 1).finishSecond());
+    }
   }
 
   @Test

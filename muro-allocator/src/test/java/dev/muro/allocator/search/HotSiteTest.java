@@ -200,6 +200,8 @@ class HotSiteTest extends SyntheticClusterTestBase {
     List<Source> payday = removeIndexReads(createPaydayLoad(PEAK_RATE, hotSite));
     assertThat(listIndexLeaderSites()).contains(new SiteId(hotSite));
 
+    cluster.setUtilization(hotSite, 0.7);
+    assertThat(cluster.run(20, payday)).as("moves during the ramp").isEmpty();
     cluster.setUtilization(hotSite, 0.9);
     assertThat(cluster.run(10, payday)).allMatch(move -> move.copiedBytes() == 0);
 

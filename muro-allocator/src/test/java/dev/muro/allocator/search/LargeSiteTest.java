@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -27,6 +28,41 @@ class LargeSiteTest extends SyntheticClusterTestBase {
                 group.assignment().voters().contains(agent)
                     && !group.assignment().leader().equals(agent))
         .isEmpty();
+  }
+
+  @Test
+  void firstGroupLeavesTheCatalogsNodesAndIsSplitBeforeAnyOtherCopy() {
+    cluster = new SyntheticCluster(3, 12, 0);
+    bank = new SyntheticBank(1, 3, true);
+    cluster.addSystemGroup();
+    cluster.setCoreCount(1);
+    cluster.run(6, List.of());
+    assertThat(cluster.getOwner(PRODUCT_KEY).assignment().voters())
+        .doesNotContainAnyElementsOf(cluster.getOwner(Bytes.EMPTY).assignment().voters());
+
+    List<Source> loaders =
+        IntStream.range(0, 3)
+            .mapToObj(site -> new Source(site, 2, () -> bank.drawBulkWrite(site)))
+            .toList();
+    assertThat(cluster.run(10, loaders.subList(0, 1))).isEmpty();
+    assertThat(cluster.run(4, loaders).getFirst().decision().kind()).isEqualTo(Decision.Kind.SPLIT);
+  }
+
+  @Test
+  void groupsOfDroppedTablesMergeWithoutGatheringOnOneNode() {
+    loadThroughTheSites();
+    cluster.families = List.of();
+    cluster.setRegionBytes(0);
+
+    List<SyntheticCluster.Move> moves = cluster.run(200, List.of());
+    assertThat(moves).isNotEmpty();
+    for (NodeId node : cluster.topology.getNodeIds()) {
+      assertThat(moves)
+          .filteredOn(move -> move.receivers().contains(node))
+          .hasSizeLessThanOrEqualTo(4);
+    }
+    cluster.run(3000, List.of());
+    assertThat(cluster.getGroups()).hasSize(1);
   }
 
   @Test

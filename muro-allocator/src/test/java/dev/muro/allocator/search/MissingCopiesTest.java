@@ -95,7 +95,7 @@ class MissingCopiesTest {
             topology,
             CostModel.of(TestTopologies.createNetwork(topology.getSites().size())),
             new Families(SyntheticBank.FAMILIES),
-            List.of(new GroupState(groupId, List.of(span), current, 1000, Map.of(), List.of())),
+            List.of(new GroupState(groupId, List.of(span), current, 1000, Map.of())),
             Map.of(),
             Set.of(),
             Set.of(),

@@ -77,6 +77,10 @@ final class SyntheticCluster {
   final NetworkModel network;
   final List<Move> moves = new ArrayList<>();
   final Set<NodeId> deadNodes = new HashSet<>();
+
+  /** The nodes that lag as followers, from the next change of a group on. */
+  final Set<NodeId> laggingNodes = new HashSet<>();
+
   private final Set<NodeId> silentNodes = new HashSet<>();
   final Map<NodeId, NodeResources> resources = new HashMap<>();
   AllocatorPolicy policy = AllocatorPolicy.DEFAULT;
@@ -529,6 +533,9 @@ final class SyntheticCluster {
             assignment,
             sizeBytes,
             bytes,
-            sizeBytes < GroupState.MIN_SPLIT_BYTES ? List.of() : samples));
+            sizeBytes < GroupState.MIN_SPLIT_BYTES ? List.of() : samples,
+            assignment.voters().stream()
+                .filter(node -> laggingNodes.contains(node) && !node.equals(assignment.leader()))
+                .toList()));
   }
 }

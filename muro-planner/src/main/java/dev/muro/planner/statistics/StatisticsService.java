@@ -48,7 +48,7 @@ public final class StatisticsService implements StatisticsSource {
   private static final int MAX_RELAY_ATTEMPTS = 3;
 
   /** A collection asks every group for sizes, so with more groups some rounds have none. */
-  private static final int GROUPS_PER_ROUND = 500;
+  private static final int GROUPS_PER_ROUND = 100;
 
   private record PricedLoad(CostModel base, LoadTable load, CostModel measured) {}
 
