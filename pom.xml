@@ -32,6 +32,7 @@
     <module>muro-schema</module>
     <module>muro-backup</module>
     <module>muro-engine</module>
+    <module>muro-subscription</module>
     <module>muro-server</module>
     <module>muro-wan</module>
     <module>muro-bench</module>
@@ -110,6 +111,11 @@
         <groupId>org.postgresql</groupId>
         <artifactId>postgresql</artifactId>
         <version>42.7.13</version>
+      </dependency>
+      <dependency>
+        <groupId>org.checkerframework</groupId>
+        <artifactId>checker-qual</artifactId>
+        <version>3.49.5</version>
       </dependency>
       <dependency>
         <groupId>org.apache.datasketches</groupId>
@@ -252,6 +258,11 @@
       <dependency>
         <groupId>dev.muro</groupId>
         <artifactId>muro-schema</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.muro</groupId>
+        <artifactId>muro-subscription</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -35,7 +35,6 @@
     <dependency>
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>3.49.5</version>
     </dependency>
   </dependencies>
 </project>

@@ -32,9 +32,8 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <scope>test</scope>
+      <groupId>dev.muro</groupId>
+      <artifactId>muro-subscription</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.muro</groupId>

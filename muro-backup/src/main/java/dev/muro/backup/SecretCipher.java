@@ -22,8 +22,8 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts the secrets of a location for a job's record. The key derives from the verifier of the
- * cluster's password, which all nodes have and no data directory does. Thread-safe.
+ * Encrypts secrets for a job's record. The key derives from the verifier of the cluster's password,
+ * which all nodes have and no data directory does. Thread-safe.
  */
 public final class SecretCipher {
   private static final List<String> SECRET_OPTIONS =
@@ -80,7 +80,7 @@ public final class SecretCipher {
     return new BackupLocation(location.path(), options);
   }
 
-  private String encryptValue(String value) {
+  public String encryptValue(String value) {
     try {
       byte[] content = value.getBytes(UTF_8);
       Mac mac = Mac.getInstance("HmacSHA256");
@@ -94,7 +94,8 @@ public final class SecretCipher {
     }
   }
 
-  private String decryptValue(String text) {
+  /** Fails with 28P01 if another password has encrypted {@code text}. */
+  public String decryptValue(String text) {
     byte[] encoded = HexFormat.of().parseHex(text);
     try {
       try {

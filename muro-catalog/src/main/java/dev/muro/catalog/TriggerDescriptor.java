@@ -1,10 +1,12 @@
 package dev.muro.catalog;
 
+import dev.muro.types.SessionValues;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ public record TriggerDescriptor(
   public enum Mode {
     ORIGIN,
     ALWAYS,
-    /** It never fires, since no session is a replica. */
+    /** It fires only for the changes of a subscription. */
     REPLICA,
     DISABLED
   }
@@ -67,9 +69,17 @@ public record TriggerDescriptor(
     return RoutineDescriptor.formatSignature(functionName, List.of());
   }
 
-  /** Returns whether a statement of {@code event} that assigns {@code assignedColumns} fires it. */
+  /** Returns whether its mode lets it fire in a session with {@code settings}. */
+  public boolean isEnabledFor(Map<String, String> settings) {
+    return mode == (settings.containsKey(SessionValues.SUBSCRIPTION) ? Mode.REPLICA : Mode.ORIGIN)
+        || mode == Mode.ALWAYS;
+  }
+
+  /**
+   * Returns whether a statement of {@code event} that assigns {@code assignedColumns} may fire it.
+   */
   boolean firesOn(Event event, Collection<Integer> assignedColumns) {
-    return (mode == Mode.ORIGIN || mode == Mode.ALWAYS)
+    return mode != Mode.DISABLED
         && events.contains(event)
         && (event != Event.UPDATE
             || updateColumns.isEmpty()

@@ -18,7 +18,7 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("cli", "bench", "check", "wan"),
-          List.of("server", "engine", "backup", "schema", "pgwire"),
+          List.of("server", "subscription", "engine", "backup", "schema", "pgwire"),
           List.of("allocator", "planner", "cost"),
           List.of("exec", "sql"),
           List.of("jobs", "table", "catalog", "txn", "replica", "raft", "storage"),

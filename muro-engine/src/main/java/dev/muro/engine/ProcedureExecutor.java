@@ -2,6 +2,7 @@ package dev.muro.engine;
 
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
+import dev.muro.sql.ast.SubscriptionStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.SystemProcedure;
 import java.util.List;
@@ -22,4 +23,8 @@ public interface ProcedureExecutor {
    */
   StatementResult callProcedure(
       BoundStatement.Call call, StatementContext context, boolean aloneInTransaction);
+
+  /** Runs {@code statement}, under the same condition as {@link #callProcedure}. */
+  StatementResult changeSubscription(
+      SubscriptionStatement statement, StatementContext context, boolean aloneInTransaction);
 }

@@ -90,6 +90,34 @@ public final class JobContext {
         transaction, job.getFence(), job.toFinished(error, environment.clock().getWallNanos()));
   }
 
+  /**
+   * Locks the record, and replaces the checkpoint if {@code transaction} commits. Fails with 57014
+   * unless the record has this epoch and {@code expected}, so the transaction's other writes take
+   * effect exactly once. Call {@link #adoptCheckpoint} after the commit.
+   */
+  public void replaceCheckpoint(KvTransaction transaction, Bytes expected, Bytes checkpoint) {
+    JobRecord stored = JobStore.lockJob(transaction, job.id());
+    if (stored.epoch() != job.epoch() || !stored.progress().checkpoint().equals(expected)) {
+      throw createOwnershipError();
+    }
+    JobStore.writeJob(transaction, stored.getFence(), stored.withCheckpoint(checkpoint, 0));
+  }
+
+  public void adoptCheckpoint(Bytes checkpoint) {
+    job = job.withCheckpoint(checkpoint, 0);
+    reportProgress();
+  }
+
+  /**
+   * Pauses the job, and shows {@code error} until its next checkpoint. The job must return next.
+   */
+  public void pauseJob(MuroException error) {
+    logFailure(error);
+    updateOwnedJob(
+        (stored, _) ->
+            stored.withError(JobError.of(error)).startEpoch(JobState.PAUSED, stored.owner()));
+  }
+
   /** Commits {@code change} if the stored epoch is this context's, and returns the new record. */
   JobRecord updateOwnedJob(BiFunction<JobRecord, KvTransaction, JobRecord> change) {
     JobRecord updated =

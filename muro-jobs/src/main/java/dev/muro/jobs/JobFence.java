@@ -24,6 +24,17 @@ public record JobFence(long jobId, long epoch) {
         SqlState.QUERY_CANCELED, "epoch " + epoch + " of job " + jobId + " has ended");
   }
 
+  /**
+   * Returns a key of the system group that the job may write, and must delete. All epochs share it.
+   */
+  public Bytes createMarkerKey(int index) {
+    return new BytesWriter()
+        .writeRaw(JobStore.MARKER_PREFIX)
+        .writeLong(jobId)
+        .writeInt(index)
+        .toBytes();
+  }
+
   /** Returns the key whose presence {@link #guardTransaction} requires. */
   public Bytes createKey() {
     return new BytesWriter()

@@ -120,13 +120,7 @@ public final class JobService {
             transaction -> {
               fenceKeys.forEach(transaction::requirePresent);
               long id = JobStore.allocateId(transaction);
-              return JobStore.listJobs(transaction).stream()
-                  .filter(
-                      job ->
-                          !job.state().isFinished()
-                              && job.kind().equals(kind)
-                              && job.name().equals(name))
-                  .findFirst()
+              return findUnfinishedJob(transaction, kind, name)
                   .map(job -> new Submission(job, false))
                   .orElseGet(
                       () ->
@@ -215,7 +209,8 @@ public final class JobService {
     }
   }
 
-  private JobRecord awaitFinalRecord(long jobId) {
+  /** Blocks until the job has finished. */
+  public JobRecord awaitFinalRecord(long jobId) {
     for (long delayMillis = 10; ; delayMillis = Math.min(500, 2 * delayMillis)) {
       JobRecord job = getJob(jobId);
       if (job.state().isFinished()) {
@@ -262,6 +257,42 @@ public final class JobService {
             job.state() != JobState.RUNNING || job.payload().equals(payload)
                 ? job
                 : job.withPayload(payload).startEpoch(job.state(), environment.nodeId()));
+  }
+
+  /** Changes the payload of a paused or running job. The latter restarts from its checkpoint. */
+  public void changePayload(long jobId, UnaryOperator<Bytes> change) {
+    changeJob(
+        jobId,
+        job ->
+            enterState(job, job.state(), "change")
+                .withPayload(change.apply(job.payload()))
+                .startEpoch(job.state(), environment.nodeId()));
+  }
+
+  /**
+   * Creates a paused job. Returns empty if an unfinished one has this {@code kind} and {@code
+   * name}.
+   */
+  public Optional<JobRecord> createPausedJob(String kind, String name, Bytes payload) {
+    return store.runTransaction(
+        transaction -> {
+          long id = JobStore.allocateId(transaction);
+          if (findUnfinishedJob(transaction, kind, name).isPresent()) {
+            return Optional.empty();
+          }
+          JobRecord inserted = insertJob(transaction, id, kind, name, payload, Bytes.EMPTY);
+          JobRecord paused = inserted.startEpoch(JobState.PAUSED, environment.nodeId());
+          JobStore.writeJob(transaction, inserted.getFence(), paused);
+          return Optional.of(paused);
+        });
+  }
+
+  private static Optional<JobRecord> findUnfinishedJob(
+      KvTransaction transaction, String kind, String name) {
+    return JobStore.listJobs(transaction).stream()
+        .filter(
+            job -> !job.state().isFinished() && job.kind().equals(kind) && job.name().equals(name))
+        .findFirst();
   }
 
   /** Starts to revert a job at this node. Fails with 55000 if it has succeeded or failed. */

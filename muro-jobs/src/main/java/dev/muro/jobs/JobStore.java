@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes job records and their fences in the system group. Reads and commits block. */
 final class JobStore {
   static final Bytes FENCE_PREFIX = createPrefix("job-fence ");
+  static final Bytes MARKER_PREFIX = createPrefix("job-marker ");
   static final Bytes COUNTER_KEY = createPrefix("job-counter");
   private static final Bytes RECORD_PREFIX = createPrefix("job ");
   private static final int MAX_RECORD_BYTES = 4 << 20;
@@ -65,16 +66,20 @@ final class JobStore {
 
   /** Commits what {@code change} makes of the locked record. Fails with 42704 if there is none. */
   Update updateJob(long jobId, BiFunction<JobRecord, KvTransaction, JobRecord> change) {
-    List<ReadRequest> read = List.of(new ReadRequest.Get(createKey(jobId)));
     return runTransaction(
         transaction -> {
-          JobRecord previous =
-              decodeRecord(Futures.await(transaction.readForUpdate(read)).getFirst())
-                  .orElseThrow(() -> createUndefinedJob(jobId));
+          JobRecord previous = lockJob(transaction, jobId);
           JobRecord current = change.apply(previous, transaction);
           writeJob(transaction, previous.getFence(), current);
           return new Update(previous, current);
         });
+  }
+
+  /** Returns the locked record, or fails with 42704. */
+  static JobRecord lockJob(KvTransaction transaction, long jobId) {
+    List<ReadRequest> read = List.of(new ReadRequest.Get(createKey(jobId)));
+    return decodeRecord(Futures.await(transaction.readForUpdate(read)).getFirst())
+        .orElseThrow(() -> createUndefinedJob(jobId));
   }
 
   /** Writes {@code job}, and replaces {@code previousFence} if the epoch has changed. */

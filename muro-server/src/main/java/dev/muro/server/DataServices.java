@@ -45,6 +45,7 @@ public record DataServices(
     CatalogLeases leases,
     JobService jobs,
     RewriteService rewrites,
+    SecretCipher secrets,
     BackupService backups,
     ChangeSource changes,
     StallPolicy stalls,
@@ -123,6 +124,7 @@ public record DataServices(
                 transactions.getClient()));
     StallPolicy stalls =
         new StallPolicy(environment.clock()::getMonotonicNanos, rewrites::haveDisksSpareSpace);
+    SecretCipher secrets = new SecretCipher(password);
     return new DataServices(
         replicas,
         transactions.getClient(),
@@ -135,6 +137,7 @@ public record DataServices(
         leases,
         jobs,
         rewrites,
+        secrets,
         new BackupService(
             new BackupContext(
                 environment,
@@ -145,7 +148,7 @@ public record DataServices(
                 jobs,
                 transactions.getChangeSource(),
                 new LocationThreads(environment, backupExecutor),
-                new SecretCipher(password),
+                secrets,
                 stalls),
             backupExecutor),
         transactions.getChangeSource(),

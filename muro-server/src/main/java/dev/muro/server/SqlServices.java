@@ -42,6 +42,8 @@ import dev.muro.server.status.JobMetrics;
 import dev.muro.server.status.PeerContext;
 import dev.muro.server.status.SystemViews;
 import dev.muro.storage.mvcc.ObservedStore;
+import dev.muro.subscription.SubscriptionContext;
+import dev.muro.subscription.SubscriptionService;
 import dev.muro.table.hint.HintDirectory;
 import dev.muro.table.hint.HintServices;
 import java.util.LinkedHashMap;
@@ -133,6 +135,7 @@ public record SqlServices(
     PlacementStore placements = new PlacementStore(catalogStore, data.moves());
     // The queries own the memory pool, and read the views.
     CompletableFuture<FeedService> feed = new CompletableFuture<>();
+    CompletableFuture<SubscriptionService> subscriptions = new CompletableFuture<>();
     SystemViews views =
         new SystemViews(
             cluster,
@@ -140,7 +143,8 @@ public record SqlServices(
             data.moves(),
             placements,
             data.status(),
-            feed::resultNow);
+            feed::resultNow,
+            () -> subscriptions.resultNow().listSubscriptions());
     SequenceAllocator sequences =
         new SequenceAllocator(environment, topology, transport, data.client(), groups, executor);
     QueryEngine queries =
@@ -243,6 +247,7 @@ public record SqlServices(
                 catalogStore,
                 data.jobs(),
                 batches::resultNow,
+                subscriptions::resultNow,
                 new SliceProcedures(slices::resultNow, data.rewrites()),
                 data.backups(),
                 placements,
@@ -267,6 +272,9 @@ public record SqlServices(
             SliceLimits.DEFAULT));
     refreshTasks.put("slices", slices.resultNow()::maintainTables);
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
+    subscriptions.complete(
+        new SubscriptionService(
+            new SubscriptionContext(environment, engine, data.jobs(), data.secrets(), executor)));
     return new SqlServices(engine, cluster, sequences, refreshTasks);
   }
 }

@@ -28,6 +28,9 @@ public final class SessionValues {
   /** The name of the user in the node's configuration. */
   public static final String BOOTSTRAP_USER = "muro.bootstrap_user";
 
+  /** Present only while a subscription applies changes. A client can set no name without a dot. */
+  public static final String SUBSCRIPTION = "applied subscription";
+
   public static final String DATE_STYLE = "datestyle";
   public static final String DATABASE = "muro.database";
   public static final String PROCESS_ID = "muro.process_id";

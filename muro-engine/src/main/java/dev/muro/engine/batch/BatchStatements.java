@@ -56,6 +56,7 @@ final class BatchStatements {
       case Statement.Call call -> !"muro".equals(call.name().schema());
       case Statement.SessionStatement _,
           Statement.SchemaStatement _,
+          Statement.JobStatement _,
           Statement.CopyFrom _,
           Statement.CopyTo _ ->
           false;

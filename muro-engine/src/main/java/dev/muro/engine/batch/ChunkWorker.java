@@ -22,6 +22,8 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.session.FailureKind;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.SqlType;
 import java.time.Duration;
@@ -230,7 +232,10 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
           .runCancellable(
               () -> {
                 Bytes chunk =
-                    transaction.removeValue(step.statement(), sessions.apply(new Object[0]), key);
+                    transaction.accessKeys(
+                        step.statement(),
+                        sessions.apply(new Object[0]),
+                        keys -> removeChunk(keys, key));
                 checkTypesUnchanged(step);
                 if (chunk != null) {
                   fetchAllRows(
@@ -252,6 +257,15 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
       }
       throw e;
     }
+  }
+
+  private static @Nullable Bytes removeChunk(KvTransaction transaction, Bytes key) {
+    Bytes chunk =
+        Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Get(key))))
+            .getFirst()
+            .getValue();
+    transaction.delete(key);
+    return chunk;
   }
 
   /** The transaction may have bound the statement to a later catalog than the step has. */

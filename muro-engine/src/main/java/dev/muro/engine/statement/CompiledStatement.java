@@ -269,6 +269,10 @@ public final class CompiledStatement implements PreparedStatement {
     return bound.effects().needsGateway();
   }
 
+  public Statement getSyntax() {
+    return source.syntax();
+  }
+
   public BoundStatement getBound() {
     return bound;
   }
@@ -301,7 +305,7 @@ public final class CompiledStatement implements PreparedStatement {
       case Statement.Do(String body) -> "do " + StatementText.normalizeBody(body);
       case Statement.CreateRoutine create ->
           text.normalized() + " -- " + StatementText.normalizeBody(create.routine().body());
-      case Statement.CreateTableAs _ -> text.normalized();
+      case Statement.CreateTableAs _, Statement.JobStatement _ -> text.normalized();
       // Any argument of a routine may become a password.
       default -> bound.effects().callsRoutines() ? text.normalized() : text.sql();
     };

@@ -33,10 +33,8 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadPolicy;
-import dev.muro.txn.api.ReadRequest;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -302,20 +300,13 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   /**
-   * Locks and deletes {@code key}, which belongs to no table, before {@code prepared} executes.
-   *
-   * @return its value, or null if it is absent
+   * Runs {@code access}, which reads and writes keys that belong to no table, with the schema
+   * version of {@code prepared}.
    */
-  public @Nullable Bytes removeValue(
-      PreparedStatement prepared, StatementContext context, Bytes key) {
+  public <T extends @Nullable Object> T accessKeys(
+      PreparedStatement prepared, StatementContext context, Function<KvTransaction, T> access) {
     try {
-      KvTransaction current = beginStatement(bindStatement(prepared), context, ReadPolicy.LOCK);
-      Bytes value =
-          Futures.await(current.readForUpdate(List.of(new ReadRequest.Get(key))))
-              .getFirst()
-              .getValue();
-      current.delete(key);
-      return value;
+      return access.apply(beginStatement(bindStatement(prepared), context, ReadPolicy.LOCK));
     } catch (MuroException e) {
       throw translateError(e);
     }

@@ -12,6 +12,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.schema.SchemaChanger;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.ast.SubscriptionStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
@@ -35,6 +36,9 @@ record SchemaChangeExecutor(
           executeChange((BoundStatement.SchemaChange) statement.getAction(), transactionSource));
     }
     ProcedureExecutor procedures = owner.services.procedures();
+    if (statement.getSyntax() instanceof SubscriptionStatement change) {
+      return procedures.changeSubscription(change, context, owner.options.singleStatement());
+    }
     return procedures
         .findSchemaChange(call, context)
         .map(change -> StatementResult.ofTag(executeChange(change, transactionSource)))

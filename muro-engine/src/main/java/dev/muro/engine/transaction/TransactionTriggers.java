@@ -97,6 +97,9 @@ final class TransactionTriggers {
                         catalog, table, TriggerDescriptor.Event.TRUNCATE, List.of())
                         .triggers()
                         .stream())
+            .filter(
+                trigger ->
+                    trigger.isEnabledFor(access.context().getEvaluationContext().getSettings()))
             .toList();
     for (boolean isBefore : List.of(true, false)) {
       List<TriggerDescriptor> due =

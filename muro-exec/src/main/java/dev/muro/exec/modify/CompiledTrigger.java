@@ -53,9 +53,10 @@ final class CompiledTrigger {
     return event;
   }
 
-  /** Returns whether WHEN holds. {@code conditionRow} is only asked if the trigger has one. */
+  /** Returns whether its mode and WHEN let it fire. {@code conditionRow} is only asked for WHEN. */
   boolean isConditionTrue(Supplier<@Nullable Object[]> conditionRow, EvaluationContext evaluation) {
-    return condition == null || condition.isTrue(conditionRow.get(), evaluation);
+    return descriptor.isEnabledFor(evaluation.getSettings())
+        && (condition == null || condition.isTrue(conditionRow.get(), evaluation));
   }
 
   /** Calls the function, and returns its record. */

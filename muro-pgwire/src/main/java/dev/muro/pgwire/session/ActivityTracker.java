@@ -9,12 +9,18 @@ import dev.muro.types.DateTimes;
 import dev.muro.types.SessionValues;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes what a session does to other threads. */
 final class ActivityTracker {
   /** PostgreSQL's default for {@code track_activity_query_size}. */
   private static final int MAX_QUERY_LENGTH = 1024;
+
+  /** The text after a match is hidden, since a connection string can contain a password. */
+  private static final Pattern CONNECTION_CLAUSE =
+      Pattern.compile("(?is)\\b(create|alter)\\b.*?\\bsubscription\\b.*?\\bconnection\\b");
 
   private record Sample(
       SessionState state,
@@ -68,7 +74,7 @@ final class ActivityTracker {
         DateTimes.toEpochMicros(startTime),
         toEpochMicros(last.transactionStart()),
         toEpochMicros(last.queryStart()),
-        truncateText(last.query()));
+        hideConnection(truncateText(last.query())));
   }
 
   private static @Nullable Long toEpochMicros(@Nullable Instant time) {
@@ -79,5 +85,10 @@ final class ActivityTracker {
     return text.length() <= MAX_QUERY_LENGTH
         ? text
         : text.substring(0, text.offsetByCodePoints(MAX_QUERY_LENGTH, -1));
+  }
+
+  private static String hideConnection(String text) {
+    Matcher clause = CONNECTION_CLAUSE.matcher(text);
+    return clause.find() ? text.substring(0, clause.end()) + " ..." : text;
   }
 }

@@ -16,8 +16,10 @@ import dev.muro.replica.GroupDirectory;
 import dev.muro.schema.sequence.SequenceAllocator;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
+import dev.muro.sql.ast.SubscriptionStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.SystemProcedure;
+import dev.muro.subscription.SubscriptionService;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ import java.util.stream.Stream;
 /** The procedures of the schema {@code muro}. Thread-safe. */
 public final class SystemProcedures implements ProcedureExecutor {
   private final Map<SystemProcedure, ProcedureDefinition> definitions = new LinkedHashMap<>();
+  private final Supplier<SubscriptionService> subscriptions;
 
   public SystemProcedures(
       ClusterTopology topology,
@@ -37,10 +40,12 @@ public final class SystemProcedures implements ProcedureExecutor {
       CatalogStore catalogStore,
       JobService jobs,
       Supplier<BatchService> batches,
+      Supplier<SubscriptionService> subscriptions,
       SliceProcedures slices,
       BackupService backups,
       PlacementStore placements,
       SequenceAllocator sequences) {
+    this.subscriptions = subscriptions;
     Supplier<Catalog> catalog =
         () -> {
           catalogStore.refreshCache();
@@ -75,13 +80,24 @@ public final class SystemProcedures implements ProcedureExecutor {
   @Override
   public StatementResult callProcedure(
       BoundStatement.Call call, StatementContext context, boolean aloneInTransaction) {
-    if (!aloneInTransaction) {
-      throw new MuroException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "CALL muro." + call.procedure().name() + " cannot run inside a transaction block");
-    }
+    checkAlone("CALL muro." + call.procedure().name(), aloneInTransaction);
     ProcedureDefinition definition = Objects.requireNonNull(definitions.get(call.procedure()));
     return StatementResult.ofAppliedChange(definition.runBody(call.arguments(), context), "CALL");
+  }
+
+  @Override
+  public StatementResult changeSubscription(
+      SubscriptionStatement statement, StatementContext context, boolean aloneInTransaction) {
+    checkAlone(statement.getCommandTag(), aloneInTransaction);
+    subscriptions.get().applyStatement(statement, context);
+    return StatementResult.ofAppliedChange(List.of(), statement.getCommandTag());
+  }
+
+  private static void checkAlone(String command, boolean aloneInTransaction) {
+    if (!aloneInTransaction) {
+      throw new MuroException(
+          SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
+    }
   }
 
   static MuroException createInvalidArgument(String message) {

@@ -7,6 +7,7 @@ import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.subscription.SubscriptionStatus;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,8 @@ public final class SystemViews implements SystemViewSource {
       AllocatorStore moves,
       PlacementStore placements,
       StatusService status,
-      Supplier<FeedService> feed) {
+      Supplier<FeedService> feed,
+      Supplier<List<SubscriptionStatus>> subscriptions) {
     ClusterTopology topology = admin.getTopology();
     NodeViews nodeViews = new NodeViews(topology, status);
     views.addAll(
@@ -41,6 +43,7 @@ public final class SystemViews implements SystemViewSource {
             SlotViews.defineStreams(feed),
             SessionViews.defineLocks(admin.getSessions(), admin::indexCachedRelations),
             SessionViews.defineActivity(admin, () -> catalog.requireKnownCatalog().catalog())));
+    views.addAll(SubscriptionViews.defineViews(subscriptions, catalog));
     views.addAll(LayoutViews.definePolicyViews(moves, placements, topology));
   }
 

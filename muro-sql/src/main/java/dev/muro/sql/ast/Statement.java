@@ -20,6 +20,9 @@ public sealed interface Statement {
   sealed interface ObjectStatement extends SchemaStatement
       permits TriggerStatement, DomainStatement, PartitionStatement {}
 
+  /** A statement that controls a job, and so cannot be rolled back. */
+  sealed interface JobStatement extends Statement permits SubscriptionStatement {}
+
   /** SELECT, VALUES or TABLE. */
   record Select(Query query) implements Statement {}
 

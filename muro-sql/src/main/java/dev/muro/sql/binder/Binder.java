@@ -13,6 +13,7 @@ import dev.muro.sql.SqlSyntaxException;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.SubscriptionStatement;
 import dev.muro.sql.binder.access.AccessContext;
 import dev.muro.sql.binder.access.SchemaPrivileges;
 import dev.muro.sql.binder.ddl.SchemaBinder;
@@ -27,6 +28,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.sql.plan.SystemProcedure;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
@@ -393,6 +395,13 @@ public final class Binder {
           new BoundStatement(
               bindWithoutSession(change, context), context.getParameterTypes(), List.of());
       case Statement.Call call -> new RoutineCallBinder(context).bindCallStatement(call);
+      // As for a system procedure, only a superuser may run it.
+      case SubscriptionStatement change ->
+          new BoundStatement(
+              new BoundStatement.Call(
+                  new SystemProcedure("muro", "subscriptions", List.of(), 0, List.of()), List.of()),
+              context.getParameterTypes(),
+              List.of());
       case Statement.DeclareCursor cursor -> bindStatement(cursor.query(), context);
       case Statement.EvaluateArguments arguments ->
           new UtilityBinder(context).bindArguments(arguments);

@@ -27,9 +27,13 @@ import org.jspecify.annotations.Nullable;
 record AccessParser(TokenStream tokens, ObjectParser objects) {
   /** Returns null, and consumes nothing, if the next statement is of another kind. */
   @Nullable Statement parseIfPresent() {
-    if (tokens.peek(1).is("publication")
-        && Stream.of("create", "alter", "drop").anyMatch(tokens::isAt)) {
-      return new PublicationParser(tokens, this).parseStatement();
+    if (Stream.of("create", "alter", "drop").anyMatch(tokens::isAt)) {
+      if (tokens.peek(1).is("publication")) {
+        return new PublicationParser(tokens, this).parseStatement();
+      }
+      if (tokens.peek(1).is("subscription")) {
+        return new SubscriptionParser(tokens, this).parseStatement();
+      }
     }
     for (String noun : List.of("role", "user", "group")) {
       if (tokens.accept("create", noun)) {

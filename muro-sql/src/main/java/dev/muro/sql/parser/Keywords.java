@@ -22,7 +22,7 @@ final class Keywords {
           access aggregate cast collation constraint conversion database default event
           extension foreign function global group language local materialized operator or owned
           policy procedure recursive role routine rule schema sequence server statistics
-          subscription tablespace temp temporary text transform trigger type unlogged user view
+          tablespace temp temporary text transform trigger type unlogged user view
           """);
 
   private Keywords() {}

@@ -22,8 +22,6 @@ CREATE TABLE pg_seclabels (objoid oid, classoid oid, objsubid int4, provider tex
 CREATE TABLE pg_shdescription (objoid oid, classoid oid, description text);
 CREATE TABLE pg_shseclabel (objoid oid, classoid oid, provider text, label text);
 CREATE TABLE pg_statistic_ext (oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, stxkind text[]);
-CREATE TABLE pg_subscription (oid oid, subdbid oid, subname name, subowner oid, subenabled bool, subbinary bool, substream bool, subtwophasestate text,
-  subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text, subpublications text[]);
 CREATE TABLE pg_transform (oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid);
 CREATE TABLE pg_ts_config (oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid);
 CREATE TABLE pg_ts_dict (oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text);
