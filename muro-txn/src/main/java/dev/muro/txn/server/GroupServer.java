@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import dev.muro.txn.routing.NodeServices;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
@@ -75,6 +76,15 @@ public final class GroupServer implements ReplicaStateMachine {
 
   MirrorFeeds getStandbyMirrors() {
     return standbyMirrors;
+  }
+
+  /** Returns whether this replica is current, has no read lease to renew, and no recent commit. */
+  boolean isIdle() {
+    NodeServices node = group.node();
+    return node.getClock().getTimestamp() - group.getLimits().lastCommitTimestamp()
+            > MAX_CURRENT_AGE_NANOS
+        && group.replica().getDescriptor().readLeaseHolders().isEmpty()
+        && !isBehind();
   }
 
   /** Returns whether this replica follows a leader, and may lack more than its last writes. */
