@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import dev.muro.txn.routing.NodeServices;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
@@ -14,6 +13,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.mirror.FollowerMirrorSource;
 import dev.muro.txn.server.mirror.MirrorFeeds;
 import dev.muro.txn.server.read.FollowerSnapshots;

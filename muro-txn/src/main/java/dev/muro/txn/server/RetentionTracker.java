@@ -8,7 +8,9 @@ import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** Tells which timestamps are old, by the monotonic clock, and which of them snapshots pin. */
@@ -17,6 +19,15 @@ final class RetentionTracker {
 
   /** How long the snapshots that an unreachable node may have stay readable. */
   private static final long MAX_OUTAGE_NANOS = TimeUnit.MINUTES.toNanos(30);
+
+  /**
+   * The same for the snapshots that a single lost node of a large cluster had not announced yet.
+   * Such a cluster often lacks some node. See journal/thousand-nodes.md.
+   */
+  private static final long MAX_UNANNOUNCED_OUTAGE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+  /** {@code oldestTimestamp} is the oldest that the unreachable node may read. */
+  private record Outage(long startNanos, long oldestTimestamp, boolean hadAnnouncedPin) {}
 
   private record TimedTimestamp(long monotonicNanos, long timestamp) {}
 
@@ -33,8 +44,7 @@ final class RetentionTracker {
 
   private final Environment environment;
 
-  /** By unreachable node, the start of its outage and the oldest timestamp that it may read. */
-  private final Map<NodeId, TimedTimestamp> outages = new HashMap<>();
+  private final Map<NodeId, Outage> outages = new HashMap<>();
 
   private boolean hasSpareSpace = true;
   private boolean isMeasuringSpace;
@@ -70,28 +80,38 @@ final class RetentionTracker {
 
   /** A node that is cut off can neither renew its pin nor announce a young snapshot. */
   private void pinForUnreachableNodes(long nowNanos) {
+    List<NodeId> unreachablePeers = node.listUnreachableNodes();
     outages.keySet().removeIf(node::isReachable);
-    for (NodeId peer : node.listNodes()) {
-      if (node.isReachable(peer)) {
-        continue;
-      }
-      TimedTimestamp outage =
-          outages.computeIfAbsent(
-              peer, _ -> new TimedTimestamp(nowNanos, findOldestTimestamp(peer)));
-      if (nowNanos - outage.monotonicNanos() < MAX_OUTAGE_NANOS) {
+    for (NodeId peer : unreachablePeers) {
+      Outage outage = outages.computeIfAbsent(peer, _ -> createOutage(peer, nowNanos));
+      long outageNanos = nowNanos - outage.startNanos();
+      if (outageNanos < MAX_UNANNOUNCED_OUTAGE_NANOS
+          || (outageNanos < MAX_OUTAGE_NANOS
+              && (outage.hadAnnouncedPin() || !isSingleLossInLargeCluster(peer)))) {
         measureSpace();
         if (hasSpareSpace) {
-          pinVersions(peer, outage.timestamp());
+          pinVersions(peer, outage.oldestTimestamp());
         }
       }
     }
   }
 
-  private long findOldestTimestamp(NodeId peer) {
-    return announcedNanosByPin.keySet().stream()
-        .filter(pin -> pin.gateway().equals(peer))
-        .mapToLong(Pin::timestamp)
-        .reduce(expiredTimestamp, Math::min);
+  private boolean isSingleLossInLargeCluster(NodeId peer) {
+    List<NodeId> siteNodes = node.listSiteNodesOf(peer);
+    return node.isLargeCluster()
+        && 2 * siteNodes.stream().filter(node::isReachable).count() > siteNodes.size();
+  }
+
+  private Outage createOutage(NodeId peer, long nowNanos) {
+    OptionalLong oldestPin =
+        announcedNanosByPin.keySet().stream()
+            .filter(pin -> pin.gateway().equals(peer))
+            .mapToLong(Pin::timestamp)
+            .min();
+    return new Outage(
+        nowNanos,
+        Math.min(expiredTimestamp, oldestPin.orElse(Long.MAX_VALUE)),
+        oldestPin.isPresent());
   }
 
   private void measureSpace() {
