@@ -1,5 +1,7 @@
 package dev.muro.sim;
 
+import dev.muro.common.Span;
+
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
@@ -65,14 +67,7 @@ class LoadPauseTest {
   void waitingLoadsAreSentOnce() {
     int commitCount = 12;
 
-    List<CompletableFuture<Long>> commits =
-        IntStream.range(0, commitCount)
-            .mapToObj(
-                index ->
-                    writeRows(
-                        HOME_NEIGHBOR, index * LARGE_ROW_COUNT, LARGE_ROW_COUNT, LARGE_ROW_BYTES))
-            .map(KvTransaction::commit)
-            .toList();
+    List<CompletableFuture<Long>> commits = startLoads(commitCount);
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(commits).anyMatch(Future::isDone).anyMatch(commit -> !commit.isDone());
     commits.forEach(cluster::await);
@@ -93,6 +88,48 @@ class LoadPauseTest {
     assertThat(commit).isCompletedExceptionally();
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(sentCommitBytes).isLessThan(LARGE_ROW_COUNT * LARGE_ROW_BYTES);
+  }
+
+  @Test
+  void waitingLoadsOutlastTheirLeader() {
+    List<CompletableFuture<Long>> commits = startLoads(6);
+    cluster.runFor(Duration.ofMillis(300));
+
+    cluster.crashNode(HOME_LEADER);
+
+    commits.forEach(cluster::await);
+  }
+
+  @Test
+  void waitingLoadsFollowASplit() {
+    GroupAdmin admin = cluster.getAdmin(HOME_LEADER);
+    List<CompletableFuture<Long>> commits = startLoads(6);
+    cluster.runFor(Duration.ofMillis(100));
+    Span laterRows =
+        new Span(
+            BankKeys.encodeLedgerKey(HOME_ACCOUNT, 5 * LARGE_ROW_COUNT / 2),
+            BankKeys.encodeLedgerKey(HOME_ACCOUNT, 6 * LARGE_ROW_COUNT));
+
+    cluster.await(
+        admin
+            .cancelReplicaChange(fixture.homeGroup)
+            .thenCompose(
+                _ ->
+                    admin.split(fixture.homeGroup, GroupAdmin.ANY_GENERATION, List.of(laterRows))));
+
+    assertThat(commits).noneMatch(Future::isDone);
+    commits.forEach(cluster::await);
+    // The commit that passes the pause meets the split, and is sent twice.
+    assertThat(sentCommitBytes).isLessThan(8L * LARGE_ROW_COUNT * LARGE_ROW_BYTES);
+  }
+
+  private List<CompletableFuture<Long>> startLoads(int commitCount) {
+    return IntStream.range(0, commitCount)
+        .mapToObj(
+            index ->
+                writeRows(HOME_NEIGHBOR, index * LARGE_ROW_COUNT, LARGE_ROW_COUNT, LARGE_ROW_BYTES))
+        .map(KvTransaction::commit)
+        .toList();
   }
 
   private KvTransaction writeRows(NodeId gateway, int firstRow, int rowCount, int rowBytes) {

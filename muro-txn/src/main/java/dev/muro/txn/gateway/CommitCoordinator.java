@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.routing.LoadThrottle;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -154,7 +156,7 @@ final class CommitCoordinator {
           .caller()
           .callGroup(
               request,
-              CallOptions.DEFAULT.withCancellation(() -> !(state instanceof Reserving)),
+              CallOptions.DEFAULT.withExtraTime(LoadThrottle.EXTRA_HOLD_NANOS).withCancellation(() -> !(state instanceof Reserving)),
               gateway.deadline(),
               answer -> {
                 answers.add(answer);

@@ -19,6 +19,9 @@ public final class LoadThrottle {
   /** A commit with more writes is part of a load. */
   private static final int MAX_SMALL_WRITE_COUNT = 512;
 
+  /** A leader holds a reservation this much longer than other requests. */
+  public static final long EXTRA_HOLD_NANOS = 1600 * Timeouts.MILLISECOND;
+
   /** A held commit is tried again after this long, since no event reports the end of a gap. */
   public static final long POLL_NANOS = 10 * Timeouts.MILLISECOND;
 

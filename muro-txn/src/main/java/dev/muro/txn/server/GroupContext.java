@@ -104,7 +104,7 @@ public record GroupContext(
   }
 
   /** Returns the leader's rejection of {@code ranges}, with the routes of their owners. */
-  Response createWrongGroup(List<KeyRange> ranges) {
+  public Response createWrongGroup(List<KeyRange> ranges) {
     Map<GroupId, GroupRoute> routes = new LinkedHashMap<>();
     for (KeyRange range : ranges) {
       for (Layout.Segment segment : node.getLayout().partitionSpan(range.toSpan())) {

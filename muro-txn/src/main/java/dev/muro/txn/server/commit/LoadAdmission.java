@@ -28,16 +28,27 @@ final class LoadAdmission {
 
   /** Answers {@code call} once the node has room for the commit, and lets that pass a pause. */
   void reserveLoad(Request.ReserveLoad request, Call call) {
+    // Each of hundreds of gateways would otherwise ask several times a second.
+    Call heldCall =
+        new Call(call::sendReply, node.getMonotonicNanos() + LoadThrottle.EXTRA_HOLD_NANOS);
     group
         .waitList()
         .waitUntil(
-            call,
-            () -> mayReserve(request),
+            heldCall,
+            () -> !ownsKey(request) || mayReserve(request),
             () -> {
+              if (!ownsKey(request)) {
+                heldCall.sendReply(group.createWrongGroup(request.listRanges()));
+                return;
+              }
               recordPauseUse(request.writeCount(), request.sizeBytes());
               throttle.addReservation(request, node.getMonotonicNanos());
-              call.sendReply(new Response.Done());
+              heldCall.sendReply(new Response.Done());
             });
+  }
+
+  private boolean ownsKey(Request.ReserveLoad request) {
+    return group.replica().getDescriptor().containsKey(request.key());
   }
 
   private boolean mayReserve(Request.ReserveLoad request) {
