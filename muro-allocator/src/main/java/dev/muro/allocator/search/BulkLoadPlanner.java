@@ -315,21 +315,31 @@ final class BulkLoadPlanner {
             .filter(node -> round.topology.getSiteOf(node).equals(loader))
             .findFirst()
             .orElse(null);
-    if (isMovableLoad(group)
-        && (loaderNode == null || !(history.hasSpread() || history.isSplitForLoad()))) {
+    boolean isUnplaced = !history.hasSpread() && !history.isSplitForLoad();
+    // The commits of a load that waits for its first move yield no further samples.
+    boolean isWaiting =
+        isUnplaced && group.sizeBytes() <= MAX_MOVED_BYTES && !hasRequestedFamily(group);
+    if (isWaiting || (isMovableLoad(group) && (loaderNode == null || isUnplaced))) {
       round
           .getSearch(group)
           .findNearestPlacement(loader)
           .flatMap(target -> round.nodeChooser.assignNodes(group, target))
           .filter(nodes -> moveToLoader(group, nodes))
           .ifPresent(_ -> history.recordSpreading());
-    } else if (round.topology.getSiteOf(current.leader()).equals(loader)) {
-      if (!round.cluster.isOneLeaderEnough(current.leader())) {
-        spreadOverSite(group, history);
-      }
-    } else if (loaderNode != null && (isMovableLoad(group) || !hasRequestedFamily(group))) {
+    }
+    if (loaderNode == null || !round.isIdle(group)) {
+      return;
+    }
+    // A node that its load saturates refuses to lead, and only the parts' moves relieve it.
+    Assignment home = new Assignment(loaderNode, current.voters(), List.of());
+    boolean isAtHome = round.topology.getSiteOf(current.leader()).equals(loader);
+    boolean followsLoad = isMovableLoad(group) || !hasRequestedFamily(group);
+    if ((isAtHome || followsLoad) && !round.cluster.isOneLeaderEnough(loaderNode)) {
+      spreadOverSite(group, history, isAtHome ? current : home);
+    }
+    if (!isAtHome && followsLoad && round.isIdle(group)) {
       // An election has moved the leader. Its return copies nothing, so any size will do.
-      reassignToLoader(group, new Assignment(loaderNode, current.voters(), List.of()));
+      reassignToLoader(group, home);
     }
   }
 
@@ -419,20 +429,20 @@ final class BulkLoadPlanner {
         : nodes;
   }
 
-  /** Gives each node of the loader's site a part, whose followers are on different nodes too. */
-  private void spreadOverSite(GroupState group, MoveHistory history) {
+  /** Gives each node of the loader's site a part, whose followers are on different nodes too. {@code home} has the group's voters, and its leader in that site. */
+  private void spreadOverSite(GroupState group, MoveHistory history, Assignment home) {
     if (history.getNodeOffset() > 0) {
-      rotateNodes(group, history);
+      rotateNodes(group, history, home);
       return;
     }
-    int nodeCount = listLoadedNodes(round.topology.getSiteOf(group.assignment().leader())).size();
+    int nodeCount = listLoadedNodes(round.topology.getSiteOf(home.leader())).size();
     List<List<Span>> parts =
         history.isSplitForLoad() ? List.of() : findEqualParts(group, nodeCount);
     if (!parts.isEmpty()) {
       history.recordLoadSplit();
       history.setNodeOffset(
-          listLoadedNodes(round.topology.getSiteOf(group.assignment().leader()))
-                  .contains(group.assignment().leader())
+          listLoadedNodes(round.topology.getSiteOf(home.leader()))
+                  .contains(home.leader())
               ? 0
               : nodeCount);
       for (int i = 0; i < parts.size(); i++) {
@@ -472,9 +482,9 @@ final class BulkLoadPlanner {
         .toList();
   }
 
-  private void rotateNodes(GroupState group, MoveHistory history) {
-    Assignment target = group.assignment();
-    for (NodeId voter : group.assignment().voters()) {
+  private void rotateNodes(GroupState group, MoveHistory history, Assignment home) {
+    Assignment target = home;
+    for (NodeId voter : home.voters()) {
       List<NodeId> nodes = listLoadedNodes(round.topology.getSiteOf(voter));
       NodeId sibling = nodes.get((nodes.indexOf(voter) + history.getNodeOffset()) % nodes.size());
       if (!target.voters().contains(sibling)

@@ -140,6 +140,34 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void regionIsSpreadAlthoughItsSaturatedNodeRefusesToLead() {
+    bank = new SyntheticBank(1, 3, true);
+    cluster = new SyntheticCluster(3, 8, 5_000_000);
+    cluster.setCoreCount(1);
+    List<SyntheticCluster.Source> loaders =
+        IntStream.range(0, 3).mapToObj(site -> createLoader(site, site)).toList();
+    cluster.run(20, loaders);
+    NodeId loadedNode =
+        cluster
+            .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 2L, 0L))
+            .assignment()
+            .leader();
+    cluster.loseSite(new SiteId(2));
+    cluster.restoreSites();
+    cluster.resources.put(loadedNode, new NodeResources(1, 1L << 40, 1, 0, true));
+
+    cluster.setRegionBytes(400_000_000);
+    cluster.run(40, loaders);
+
+    assertThat(
+            cluster.getGroups().stream()
+                .map(group -> group.assignment().leader())
+                .filter(cluster.topology.getNodesOf(new SiteId(2))::contains)
+                .distinct())
+        .hasSizeGreaterThanOrEqualTo(6);
+  }
+
+  @Test
   void electionAfterALargeLoadIsUndone() {
     createBank(5, 5_000_000);
     cluster.run(20, IntStream.range(0, 5).mapToObj(site -> createLoader(site, site)).toList());
