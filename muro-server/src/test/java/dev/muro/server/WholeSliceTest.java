@@ -144,6 +144,23 @@ class WholeSliceTest extends ClusterTestBase {
   }
 
   @Test
+  void firstLoadOfFewWideRowsGetsSlicesAndAGroupForItsDocuments() throws Exception {
+    executeSql(
+        "CREATE TABLE scans (id int PRIMARY KEY, day date NOT NULL, content text)",
+        "CREATE INDEX ON scans (day)");
+
+    copyRows(
+        "scans",
+        IntStream.range(0, 200)
+            .mapToObj(
+                id -> id + "\t" + LocalDate.of(2024, 1, 1).plusDays(id) + "\t" + "x".repeat(3000)));
+
+    TableLayout layout = cluster.getNode(3).getCatalog().getTable("scans").layout();
+    assertThat(layout.slices()).hasSizeGreaterThan(7);
+    assertThat(layout.columnGroups()).hasSize(2).endsWith(List.of(2));
+  }
+
+  @Test
   void infiniteTimesLieInTheFirstAndTheLastSlice() throws Exception {
     executeSql(
         "CREATE TABLE visits (id int PRIMARY KEY, seen_at timestamptz NOT NULL)",

@@ -1,7 +1,5 @@
 package dev.muro.sim;
 
-import dev.muro.common.Span;
-
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;

@@ -429,7 +429,10 @@ final class BulkLoadPlanner {
         : nodes;
   }
 
-  /** Gives each node of the loader's site a part, whose followers are on different nodes too. {@code home} has the group's voters, and its leader in that site. */
+  /**
+   * Gives each node of the loader's site a part, whose followers are on different nodes too. {@code
+   * home} has the group's voters, and its leader in that site.
+   */
   private void spreadOverSite(GroupState group, MoveHistory history, Assignment home) {
     if (history.getNodeOffset() > 0) {
       rotateNodes(group, history, home);
@@ -441,8 +444,7 @@ final class BulkLoadPlanner {
     if (!parts.isEmpty()) {
       history.recordLoadSplit();
       history.setNodeOffset(
-          listLoadedNodes(round.topology.getSiteOf(home.leader()))
-                  .contains(home.leader())
+          listLoadedNodes(round.topology.getSiteOf(home.leader())).contains(home.leader())
               ? 0
               : nodeCount);
       for (int i = 0; i < parts.size(); i++) {

@@ -26,6 +26,7 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.types.Values;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -70,6 +71,9 @@ public final class FirstLoadLayout {
   /** A COPY of this many rows is taken for the first of many. */
   private static final int MIN_HISTORY_ROW_COUNT = 1000;
 
+  /** The same for fewer, wide rows. */
+  private static final long MIN_HISTORY_BYTES = 512 << 10;
+
   private final Environment environment;
   private final CatalogStore store;
   private final RewriteService rewrites;
@@ -97,13 +101,18 @@ public final class FirstLoadLayout {
    */
   public LayoutChange.@Nullable Fragment chooseLayout(
       Catalog catalog, TableDescriptor table, List<@Nullable Object[]> rows, boolean isFull) {
-    boolean isLarge = isFull || rows.size() >= MIN_HISTORY_ROW_COUNT;
+    boolean hasManyBytes =
+        isFull
+            || (!table.layout().isSliced()
+                && sumHeapBytes(rows) >= MIN_HISTORY_BYTES
+                && MonthlySlices.findTimeColumn(catalog, table).isPresent());
+    boolean isLarge = hasManyBytes || rows.size() >= MIN_HISTORY_ROW_COUNT;
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
     if (table.isBeingRewritten() && isLarge && isRewriting(table.name())) {
       return unchanged;
     }
     List<Integer> documents =
-        isFull
+        hasManyBytes
             ? DocumentColumns.listColumns(
                 table,
                 column ->
@@ -142,6 +151,10 @@ public final class FirstLoadLayout {
       logFailure(table.name(), e);
       return null;
     }
+  }
+
+  private static long sumHeapBytes(List<@Nullable Object[]> rows) {
+    return rows.stream().flatMap(Arrays::stream).mapToLong(Values::estimateHeapBytes).sum();
   }
 
   private boolean isEmpty(TableDescriptor table) {

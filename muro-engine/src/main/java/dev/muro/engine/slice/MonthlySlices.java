@@ -46,7 +46,7 @@ public final class MonthlySlices {
    * Returns the time column of {@code table} if that has the form of a history. An index must order
    * it by that column, as a whole or within each parent, and its slices must be removable.
    */
-  static Optional<Integer> findTimeColumn(Catalog catalog, TableDescriptor table) {
+  public static Optional<Integer> findTimeColumn(Catalog catalog, TableDescriptor table) {
     if (Schemas.isTemporary(catalog, table.name())
         || !catalog.listForeignKeysTo(table).isEmpty()
         || !catalog.listChildren(table).isEmpty()) {

@@ -1,7 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.routing.LoadThrottle;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -21,6 +19,7 @@ import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.CommitWindows;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.LoadReserver;
+import dev.muro.txn.routing.LoadThrottle;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,7 +155,9 @@ final class CommitCoordinator {
           .caller()
           .callGroup(
               request,
-              CallOptions.DEFAULT.withExtraTime(LoadThrottle.EXTRA_HOLD_NANOS).withCancellation(() -> !(state instanceof Reserving)),
+              CallOptions.DEFAULT
+                  .withExtraTime(LoadThrottle.EXTRA_HOLD_NANOS)
+                  .withCancellation(() -> !(state instanceof Reserving)),
               gateway.deadline(),
               answer -> {
                 answers.add(answer);
