@@ -60,6 +60,7 @@ final class BulkLoadPlanner {
   private final Set<NodeId> systemVoters = new HashSet<>();
 
   private final Map<NodeId, Integer> copyCounts = new HashMap<>();
+  private final Map<SiteId, Long> bytesByLoader = new HashMap<>();
 
   /** The planned nodes of the groups that have been placed at the site that loads them. */
   private final Map<GroupId, Assignment> loadedAssignments = new HashMap<>();
@@ -141,6 +142,13 @@ final class BulkLoadPlanner {
                       range.site(),
                       SpanSets.intersect(range.spans(), owner.spans()),
                       SpanSets::union));
+    }
+    for (GroupState group : round.cluster.groups()) {
+      Stream.concat(
+              Stream.ofNullable(round.histories.getHistory(group).getLoaderSite()),
+              loadedSpansByGroup.getOrDefault(group.id(), Map.of()).keySet().stream())
+          .distinct()
+          .forEach(site -> bytesByLoader.merge(site, group.sizeBytes(), Long::sum));
     }
   }
 
@@ -440,7 +448,9 @@ final class BulkLoadPlanner {
     }
     int nodeCount = listLoadedNodes(round.topology.getSiteOf(home.leader())).size();
     List<List<Span>> parts =
-        history.isSplitForLoad() ? List.of() : findEqualParts(group, nodeCount);
+        history.isSplitForLoad()
+            ? List.of()
+            : findEqualParts(group, countNodeShares(group, history, nodeCount));
     if (!parts.isEmpty()) {
       history.recordLoadSplit();
       history.setNodeOffset(
@@ -455,6 +465,15 @@ final class BulkLoadPlanner {
       }
       round.splitGroup(group, parts, "spread the loaded rows over the nodes of their site", 0);
     }
+  }
+
+  /** Returns the share of {@code nodeCount} that {@code group} has in the bytes of its loader. */
+  private int countNodeShares(GroupState group, MoveHistory history, int nodeCount) {
+    return (int)
+        Math.round(
+            (double) nodeCount
+                * group.sizeBytes()
+                / Math.max(1, bytesByLoader.getOrDefault(history.getLoaderSite(), 0L)));
   }
 
   /** Cuts by the completed tables: those being loaded have only some of their keys yet. */

@@ -168,6 +168,23 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void regionThatHasAGroupPerNodeIsNotCutAgain() {
+    bank = new SyntheticBank(1, 3, true);
+    cluster = new SyntheticCluster(3, 8, 400_000_000);
+    cluster.setCoreCount(1);
+    List<SyntheticCluster.Source> loaders =
+        IntStream.range(0, 3).mapToObj(site -> createLoader(site, site)).toList();
+    cluster.run(60, loaders);
+    int groupCount = cluster.getGroups().size();
+    assertThat(groupCount).isGreaterThan(3 * 6);
+
+    cluster.restartAllocator(/* keepsMemory= */ false);
+    cluster.run(30, loaders);
+
+    assertThat(cluster.getGroups()).hasSizeLessThanOrEqualTo(groupCount + 3);
+  }
+
+  @Test
   void electionAfterALargeLoadIsUndone() {
     createBank(5, 5_000_000);
     cluster.run(20, IntStream.range(0, 5).mapToObj(site -> createLoader(site, site)).toList());
