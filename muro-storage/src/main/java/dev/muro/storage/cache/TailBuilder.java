@@ -127,7 +127,7 @@ final class TailBuilder {
 
   /** Adds the first of the candidates, which include the first rows of their source. */
   void finishSource() {
-    if (failure == null) {
+    if (failure == null && candidates.size() > 1) {
       candidates.sort((first, second) -> first.compareInTail(second, shape));
     }
     for (int index = 0; index < candidates.size() && needsRows(); index++) {

@@ -1,5 +1,7 @@
 package dev.muro.storage.cache;
 
+import dev.muro.storage.StoreKeys;
+import java.util.Arrays;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * rows of each source once, and seeks only for a parent whose rows are many or wide.
  */
 final class TailIterator implements StoreIterator {
+  private static final int SUFFIX_OFFSET = StoreKeys.PARTITION_PREFIX_LENGTH;
+
   private final StoreReader store;
   private final TailShape shape;
   private final Span parentKeys;
@@ -28,10 +32,11 @@ final class TailIterator implements StoreIterator {
     final Span range;
     StoreIterator iterator;
 
-    /** The key at the position, and that of its tail. Both are null at the end. */
+    /** The key at the position, or null at the end. */
     @Nullable Bytes rowKey;
 
-    @Nullable Bytes parentKey;
+    /** The end of the parent in {@link #rowKey}. */
+    int parentEnd;
 
     SourceCursor(int sourceIndex) {
       this.sourceIndex = sourceIndex;
@@ -43,26 +48,43 @@ final class TailIterator implements StoreIterator {
       rowKey = iterator.next() ? iterator.getKey() : null;
     }
 
-    /** Sets {@link #parentKey}, after the keys that are too short to have a parent. */
+    /** Sets {@link #parentEnd}, after the keys that are too short to have a parent. */
     void findParent() {
-      while ((parentKey = rowKey == null ? null : shape.findParentKey(rowKey)) == null
-          && rowKey != null) {
+      while (rowKey != null && (parentEnd = shape.findParentEnd(rowKey)) < 0) {
         advance();
       }
     }
 
+    /** Returns whether the position is at a row of the tail with the key {@code parent}. */
+    boolean isAtParent(Bytes parent) {
+      return rowKey != null
+          && rowKey.length() >= parent.length()
+          && compareParts(rowKey, parent.length(), parent, parent.length(), SUFFIX_OFFSET) == 0;
+    }
+
+    /** Returns whether its parent precedes that of {@code other}. Neither may be at its end. */
+    boolean precedesCursor(SourceCursor other) {
+      return compareParts(
+              Objects.requireNonNull(rowKey),
+              parentEnd,
+              Objects.requireNonNull(other.rowKey),
+              other.parentEnd,
+              SUFFIX_OFFSET)
+          < 0;
+    }
+
     /**
      * Gives {@code builder} the rows that it needs, and advances to the next parent. Returns the
-     * parent's last child key.
+     * key of the parent's last row.
      */
     Bytes readParent(Bytes parent, TailBuilder builder) {
-      Bytes prefix = TailShape.translateKey(parent, TailShape.getKeySpaceId(range.start()));
       boolean needsRows = builder.needsRows();
       int byteCount = 0;
-      Bytes lastKey = prefix;
-      for (; rowKey != null && rowKey.startsWith(prefix); advance()) {
+      Bytes lastKey = parent;
+      for (; rowKey != null && isAtParent(parent); advance()) {
         lastKey = rowKey;
         if (byteCount > TailBuilder.MAX_SCAN_BYTES / 2) {
+          Bytes prefix = lastKey.slice(0, parent.length());
           try (StoreIterator last = store.openIterator(Span.ofPrefix(prefix), Direction.REVERSE)) {
             lastKey = last.next() ? last.getKey() : lastKey;
           }
@@ -83,7 +105,7 @@ final class TailIterator implements StoreIterator {
       }
       builder.finishSource();
       findParent();
-      return lastKey.slice(prefix.length(), lastKey.length());
+      return lastKey;
     }
   }
 
@@ -104,12 +126,13 @@ final class TailIterator implements StoreIterator {
     }
     // The range may start among the rows of a parent, whose key then precedes it.
     do {
-      key = null;
+      SourceCursor first = null;
       for (SourceCursor cursor : cursors) {
-        if (cursor.parentKey != null) {
-          key = key == null ? cursor.parentKey : Bytes.min(key, cursor.parentKey);
+        if (cursor.rowKey != null && (first == null || cursor.precedesCursor(first))) {
+          first = cursor;
         }
       }
+      key = first == null ? null : shape.findParentKey(Objects.requireNonNull(first.rowKey));
       value = key == null ? null : readTail(key).encoded();
     } while (key != null && key.compareTo(parentKeys.start()) < 0);
     return key != null;
@@ -117,13 +140,23 @@ final class TailIterator implements StoreIterator {
 
   private Tail readTail(Bytes parentKey) {
     TailBuilder builder = new TailBuilder(shape, parentKey);
-    Bytes lastChildKey = Bytes.EMPTY;
+    int start = parentKey.length();
+    Bytes highest = parentKey;
     for (SourceCursor cursor : cursors) {
-      if (parentKey.equals(cursor.parentKey)) {
-        lastChildKey = Bytes.max(lastChildKey, cursor.readParent(parentKey, builder));
+      if (cursor.isAtParent(parentKey)) {
+        Bytes last = cursor.readParent(parentKey, builder);
+        highest =
+            compareParts(last, last.length(), highest, highest.length(), start) > 0 ? last : highest;
       }
     }
-    return builder.build(lastChildKey.successor());
+    return builder.build(highest.slice(start, highest.length()).successor());
+  }
+
+  /** Compares two keys from {@code start} up to their given ends, without copying them. */
+  private static int compareParts(
+      Bytes first, int firstEnd, Bytes second, int secondEnd, int start) {
+    return Arrays.compareUnsigned(
+        first.unwrap(), start, firstEnd, second.unwrap(), start, secondEnd);
   }
 
   @Override

@@ -40,6 +40,7 @@ public record TailShape(
   private static final int SUFFIX_OFFSET = StoreKeys.PARTITION_PREFIX_LENGTH;
   private static final AtomicReferenceArray<@Nullable List<Source>> RECENT_SOURCES =
       new AtomicReferenceArray<>(64);
+  private static final int TYPICAL_SORT_KEY_BYTES = 24;
   private static final Bytes NULL_VALUE = RowCodec.encodeValue(null);
 
   /**
@@ -158,11 +159,17 @@ public record TailShape(
    * Returns the key of the tail of the row or index entry {@code storeKey}, or null if it is short.
    */
   @Nullable Bytes findParentKey(Bytes storeKey) {
+    int end = findParentEnd(storeKey);
+    return end < 0 ? null : createStoreKey(getHomeKeySpaceId(), storeKey, SUFFIX_OFFSET, end);
+  }
+
+  /** Returns the length of {@link #findParentKey}, or a negative number if that is null. */
+  int findParentEnd(Bytes storeKey) {
     int end = SUFFIX_OFFSET;
     for (int count = 0; count < parentDepth && end >= 0; count++) {
       end = KeyCodec.skipValue(storeKey, end);
     }
-    return end < 0 ? null : createStoreKey(getHomeKeySpaceId(), storeKey, SUFFIX_OFFSET, end);
+    return end;
   }
 
   /** Shortens {@code parentKeys} by a parent that has keys beyond it. */
@@ -175,7 +182,7 @@ public record TailShape(
 
   /** Returns the values of the sort columns in {@code row}, encoded as in an index. */
   BytesWriter encodeSortValues(Bytes row) {
-    BytesWriter writer = new BytesWriter();
+    BytesWriter writer = new BytesWriter(TYPICAL_SORT_KEY_BYTES);
     for (SortColumn sortColumn : sortColumns) {
       BytesReader reader = new BytesReader(row);
       boolean isStored = sortColumn.column() < RowCodec.readValueCount(reader);
@@ -244,10 +251,12 @@ public record TailShape(
    * Returns the store key whose suffix is the bytes [{@code start}, {@code end}) of {@code source}.
    */
   static Bytes createStoreKey(int keySpaceId, Bytes source, int start, int end) {
-    return new BytesWriter(SUFFIX_OFFSET + end - start)
-        .writeByte(StoreKeys.NEWEST_VERSION_SECTION)
-        .writeInt(keySpaceId)
-        .writeRaw(source.unwrap(), start, end - start)
-        .toBytes();
+    byte[] key = new byte[SUFFIX_OFFSET + end - start];
+    key[0] = StoreKeys.NEWEST_VERSION_SECTION;
+    for (int index = 1; index < SUFFIX_OFFSET; index++) {
+      key[index] = (byte) (keySpaceId >>> ((SUFFIX_OFFSET - 1 - index) * Byte.SIZE));
+    }
+    System.arraycopy(source.unwrap(), start, key, SUFFIX_OFFSET, end - start);
+    return Bytes.wrap(key);
   }
 }
