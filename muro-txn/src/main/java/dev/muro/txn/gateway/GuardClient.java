@@ -37,6 +37,14 @@ final class GuardClient {
    */
   private static final long MAX_UNFIXED_NANOS = 25 * Timeouts.MILLISECOND;
 
+  /**
+   * A backlog makes all blocks old, and their comparisons would add to it. Further ones wait for a
+   * later sweep, up to the next limit.
+   */
+  private static final int MAX_FIXED_COUNT_PER_SWEEP = 2;
+
+  private static final long MAX_POSTPONED_NANOS = 1000 * Timeouts.MILLISECOND;
+
   /** Well within the time for which a lease holder waits for an answer. */
   private static final long ANSWER_DELAY_NANOS = 100 * Timeouts.MILLISECOND;
 
@@ -206,9 +214,13 @@ final class GuardClient {
       isSweepScheduled.set(false);
     }
     long nowNanos = node.getMonotonicNanos();
+    int fixedCount = 0;
     for (GuardedSnapshot snapshot : snapshots.values()) {
-      if (nowNanos - snapshot.getStartNanos() >= MAX_UNFIXED_NANOS) {
+      long maxAgeNanos =
+          fixedCount < MAX_FIXED_COUNT_PER_SWEEP ? MAX_UNFIXED_NANOS : MAX_POSTPONED_NANOS;
+      if (nowNanos - snapshot.getStartNanos() >= maxAgeNanos && !snapshot.hasStartedRound()) {
         var _ = snapshot.fixTimestamp();
+        fixedCount++;
       }
       scheduleSweep();
     }

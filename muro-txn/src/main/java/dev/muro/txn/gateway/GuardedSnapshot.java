@@ -246,6 +246,10 @@ final class GuardedSnapshot implements BlockSnapshot {
     return fixed;
   }
 
+  synchronized boolean hasStartedRound() {
+    return fixed != null;
+  }
+
   private CompletableFuture<FixedSnapshot> runRound() {
     gateway.node().getControls().metrics().countEvent(Event.FIXED_BLOCKS);
     return gateway

@@ -28,6 +28,9 @@ final class VoteBoundCollector {
   /** Fewer groups take no more messages if they are asked directly. */
   private static final int MIN_DELEGATED_GROUP_COUNT = 3;
 
+  /** A direct request lists its group's spans, and a sliced table has one for each month. */
+  private static final int MIN_DELEGATED_SPAN_COUNT = 32;
+
   /**
    * A round waits this long for a group without a leader, and at least this long for a silent
    * leader. It is the margin for the proofs of {@link LateGroups}.
@@ -106,8 +109,11 @@ final class VoteBoundCollector {
   }
 
   private @Nullable NodeId chooseDelegate(LeaderSites.Site site) {
-    if (site.routes().size() < MIN_DELEGATED_GROUP_COUNT
-        || !node.isActive(ClusterFeature.SITE_ROUNDS)) {
+    boolean isSmall =
+        site.routes().size() < MIN_DELEGATED_GROUP_COUNT
+            && site.routes().stream().mapToInt(route -> route.descriptor().spans().size()).sum()
+                < MIN_DELEGATED_SPAN_COUNT;
+    if (isSmall || !node.isActive(ClusterFeature.SITE_ROUNDS)) {
       return null;
     }
     return site.id().equals(node.getSiteOf(node.getSelf()))
