@@ -85,7 +85,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         loopProgress.wrapFactory(
             ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop")));
     nettyLoop = createNettyLoop(loopThreads, ioHandlers);
-    callLoop = createNettyLoop(new DefaultThreadFactory(name + "-calls"), ioHandlers);
+    callLoop =
+        createNettyLoop(
+            ThreadClass.FOREGROUND.wrapFactory(new DefaultThreadFactory(name + "-calls")),
+            ioHandlers);
 
     logPool =
         Executors.newSingleThreadExecutor(

@@ -1,13 +1,13 @@
 package dev.muro.storage.cache;
 
-import dev.muro.storage.StoreKeys;
-import java.util.Arrays;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +146,9 @@ final class TailIterator implements StoreIterator {
       if (cursor.isAtParent(parentKey)) {
         Bytes last = cursor.readParent(parentKey, builder);
         highest =
-            compareParts(last, last.length(), highest, highest.length(), start) > 0 ? last : highest;
+            compareParts(last, last.length(), highest, highest.length(), start) > 0
+                ? last
+                : highest;
       }
     }
     return builder.build(highest.slice(start, highest.length()).successor());
