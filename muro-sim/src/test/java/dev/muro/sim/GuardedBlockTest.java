@@ -136,6 +136,34 @@ class GuardedBlockTest {
   }
 
   @Test
+  void firstReadOfAnotherSiteTakesOneTripAndItsWriterWaitsAtMostOneRound() {
+    BlockSnapshot block = beginBlock(HOME_LEADER);
+    assertThat(cluster.measureDuration(readBalance(block, NEAR_ACCOUNT)).toMillis()).isLessThan(25);
+
+    Duration guarded = cluster.measureDuration(transfer(NEAR_ACCOUNT, NEAR_ACCOUNT + 1));
+    Duration unguarded = cluster.measureDuration(transfer(NEAR_ACCOUNT, NEAR_ACCOUNT + 1));
+    assertThat(guarded.minus(unguarded).toMillis()).isBetween(1L, 80L);
+    cluster.await(transfer(NEAR_ACCOUNT, FAR_ACCOUNT));
+    assertThat(cluster.await(readBalance(block, FAR_ACCOUNT))).isEqualTo(1000);
+    assertThat(cluster.await(readBalance(block, NEAR_ACCOUNT))).isEqualTo(1000);
+  }
+
+  @Test
+  void sweepStartsFewRoundsForManyOldBlocksAndAllWithinASecond() {
+    List<BlockSnapshot> blocks = Stream.generate(() -> beginBlock(HOME_LEADER)).limit(400).toList();
+    blocks.forEach(block -> cluster.await(readBalance(block, HOME_ACCOUNT)));
+    long guardedTimestamp = blocks.getLast().getPresentTimestamp();
+    cluster.await(transfer(HOME_ACCOUNT + 1, HOME_ACCOUNT + 2));
+
+    cluster.runFor(Duration.ofMillis(150));
+    assertThat(
+            blocks.stream().filter(block -> block.getPresentTimestamp() > guardedTimestamp).count())
+        .isBetween(1L, 40L);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(blocks).allMatch(block -> block.getPresentTimestamp() > guardedTimestamp);
+  }
+
+  @Test
   void revocationOfAReadLeaseWaitsForItsGuards() {
     var write =
         fixture.bank.runTransfer(

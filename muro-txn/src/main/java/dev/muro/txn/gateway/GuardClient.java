@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
+import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
@@ -22,10 +23,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link GuardedSnapshot}s of a gateway that may hold guards, and their messages to the lease
- * holders of its site. Thread-safe, unless a method says otherwise.
+ * holders. Thread-safe, unless a method says otherwise.
  */
 final class GuardClient {
   /** The period at which old snapshots are found, and releases are sent without another request. */
@@ -108,6 +110,30 @@ final class GuardClient {
     return worst;
   }
 
+  /** Returns the leader of all {@code reads} if this site has a lease for none of them, or null. */
+  @Nullable NodeId findDistantLeader(List<ReadRequest> reads) {
+    NodeId leader = null;
+    for (ReadRequest read : reads) {
+      GroupRoute route = node.getLayout().locateKey(KeyRange.ofRead(read).start());
+      if (SiteReads.findHolderInSite(node, route) != null
+          || (leader != null && !leader.equals(route.leader()))) {
+        return null;
+      }
+      leader = route.leader();
+    }
+    return leader;
+  }
+
+  /** The request precedes those that the caller hands to the node loop afterwards. */
+  CompletableFuture<Outcome> addDistantGuards(
+      NodeId leader, TransactionId block, List<ReadRequest> reads) {
+    CompletableFuture<Outcome> result = new CompletableFuture<>();
+    node.execute(
+        () ->
+            sendRequest(leader, new Request.AddGuards(block, reads, takeReleases(leader)), result));
+    return result;
+  }
+
   private CompletableFuture<Outcome> askHolder(
       NodeId holder, TransactionId block, List<ReadRequest> reads) {
     if (holder.equals(node.getSelf())) {
@@ -135,7 +161,7 @@ final class GuardClient {
         holder,
         request,
         TrafficClass.FOREGROUND,
-        REQUEST_TIMEOUT_NANOS,
+        REQUEST_TIMEOUT_NANOS + node.getRoundTripNanos(holder),
         response ->
             result.complete(
                 switch (response) {

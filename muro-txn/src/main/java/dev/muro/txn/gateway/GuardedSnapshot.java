@@ -128,10 +128,41 @@ final class GuardedSnapshot implements BlockSnapshot {
               if (outcome == ReadGuards.Outcome.GRANTED) {
                 return readGuarded(reads);
               }
-              return outcome == ReadGuards.Outcome.BUSY && attempt < MAX_ATTEMPT_COUNT
-                  ? awaitRetry().thenCompose(_ -> guardAndRead(reads, attempt + 1))
-                  : readFixed(reads);
+              if (outcome == ReadGuards.Outcome.BUSY && attempt < MAX_ATTEMPT_COUNT) {
+                return awaitRetry().thenCompose(_ -> guardAndRead(reads, attempt + 1));
+              }
+              NodeId leader = gateway.guards().findDistantLeader(reads);
+              return leader == null ? readFixed(reads) : readDistant(leader, reads);
             });
+  }
+
+  /**
+   * Sends the guards and the read to {@code leader} together, beside the round, which bounds the
+   * wait of its writers. If the round ends first, the read is repeated at its timestamp.
+   */
+  private CompletableFuture<List<ReadResult>> readDistant(NodeId leader, List<ReadRequest> reads) {
+    recordHolder(leader);
+    CompletableFuture<ReadGuards.Outcome> guards =
+        gateway.guards().addDistantGuards(leader, id, reads);
+    CompletableFuture<List<ReadResult>> round = adaptive.read(reads);
+    CompletableFuture<Boolean> isUsable = new CompletableFuture<>();
+    var _ = requestRelease().thenRun(() -> isUsable.complete(false));
+    var _ =
+        guards
+            .thenCombine(round, (outcome, _) -> outcome == ReadGuards.Outcome.GRANTED)
+            .whenComplete(
+                (isGranted, failure) -> {
+                  isUsable.complete(failure == null && isGranted);
+                  if (!isGuarded()) {
+                    // The release may have overtaken these guards.
+                    sendRelease();
+                  }
+                });
+    return isUsable.thenCompose(
+        hasRows ->
+            hasRows
+                ? acceptResults(reads, round.resultNow(), adaptive.getTimestamp())
+                : readFixed(reads));
   }
 
   /** A pending write usually ends before the round does, but a hot row always has another. */
