@@ -22,8 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Prices the copies at which a stage can scan a group. */
 final class CopyChooser implements CopySource {
@@ -33,7 +35,11 @@ final class CopyChooser implements CopySource {
    */
   private static final double LARGE_SCAN_CPU_SECONDS = 0.05;
 
+  /** A schedule asks for the load of each copy of each group, and that takes time per site. */
+  private record ReservedLoads(CostModel model, Map<SiteId, Double> bySite) {}
+
   private final Supplier<PlanningEnvironment> environments;
+  private volatile @Nullable ReservedLoads reservedLoads;
 
   CopyChooser(Supplier<PlanningEnvironment> environments) {
     this.environments = environments;
@@ -51,7 +57,16 @@ final class CopyChooser implements CopySource {
 
   @Override
   public double getReservedLoad(NodeId node) {
-    return environments.get().getReservedLoad(node);
+    PlanningEnvironment environment = environments.get();
+    ReservedLoads cached = reservedLoads;
+    if (cached == null || !cached.model().equals(environment.costModel())) {
+      cached = new ReservedLoads(environment.costModel(), new ConcurrentHashMap<>());
+      reservedLoads = cached;
+    }
+    return cached
+        .bySite()
+        .computeIfAbsent(
+            environment.topology().getSiteOf(node), _ -> environment.getReservedLoad(node));
   }
 
   @Override

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -28,7 +27,23 @@ final class DataLocator {
 
   private record PartPair(int keySpaceId, int hostKeySpaceId, CopyPreference copies) {}
 
+  private record GroupShare(GroupRoute route, double share) {
+    GroupShare add(GroupShare other) {
+      return new GroupShare(route, share + other.share);
+    }
+  }
+
+  private record CopyKey(GroupId groupId, CopyPreference copies) {}
+
+  private record ScanKey(int keySpaceId, CopyPreference copies) {}
+
+  // A search asks for each of these many times, and each takes time per group or site.
   private final Map<PartPair, Double> remoteShares = new HashMap<>();
+  private final Map<List<Integer>, List<GroupShare>> groupSharesByKeySpaces = new HashMap<>();
+  private final Map<CopyKey, List<NodeId>> copiesByGroup = new HashMap<>();
+  private final Map<ScanKey, Double> leaderRoundTripSeconds = new HashMap<>();
+  private final Map<SiteId, Double> loadsBySite = new HashMap<>();
+
   private final PlanningEnvironment environment;
   private final Estimator estimator;
 
@@ -59,21 +74,13 @@ final class DataLocator {
     ClusterTopology topology = environment.topology();
     Map<NodeId, Double> nodeShares = new HashMap<>();
     Map<SiteId, Double> siteShares = new HashMap<>();
-    for (int keySpaceId : keySpaceIds) {
-      computeGroupShares(table, keySpaceId)
-          .forEach(
-              (groupId, groupShare) -> {
-                double share = groupShare / keySpaceIds.size();
-                List<NodeId> voters =
-                    Objects.requireNonNull(environment.layout().findGroup(groupId))
-                        .descriptor()
-                        .voters();
-                voters.forEach(node -> nodeShares.merge(node, share, Double::sum));
-                voters.stream()
-                    .map(topology::getSiteOf)
-                    .distinct()
-                    .forEach(site -> siteShares.merge(site, share, Double::sum));
-              });
+    for (GroupShare group : getGroupShares(table, keySpaceIds)) {
+      List<NodeId> voters = group.route().descriptor().voters();
+      voters.forEach(node -> nodeShares.merge(node, group.share(), Double::sum));
+      voters.stream()
+          .map(topology::getSiteOf)
+          .distinct()
+          .forEach(site -> siteShares.merge(site, group.share(), Double::sum));
     }
     return readers.stream()
         .map(
@@ -86,6 +93,11 @@ final class DataLocator {
 
   /** Returns the longest round trip between a copy that scans {@code keySpaceId} and its leader. */
   double computeLeaderRoundTripSeconds(int keySpaceId, CopyPreference copies) {
+    return leaderRoundTripSeconds.computeIfAbsent(
+        new ScanKey(keySpaceId, copies), _ -> findLongestRoundTripSeconds(keySpaceId, copies));
+  }
+
+  private double findLongestRoundTripSeconds(int keySpaceId, CopyPreference copies) {
     double seconds = 0;
     for (Layout.Segment segment :
         environment.layout().partitionSpan(StorageKeys.createSpan(keySpaceId))) {
@@ -102,16 +114,9 @@ final class DataLocator {
       List<Integer> keySpaceIds,
       Function<GroupRoute, List<NodeId>> readers) {
     Map<NodeId, Double> shares = new TreeMap<>();
-    for (int keySpaceId : keySpaceIds) {
-      computeGroupShares(table, keySpaceId)
-          .forEach(
-              (groupId, share) -> {
-                List<NodeId> nodes =
-                    readers.apply(Objects.requireNonNull(environment.layout().findGroup(groupId)));
-                nodes.forEach(
-                    node ->
-                        shares.merge(node, share / nodes.size() / keySpaceIds.size(), Double::sum));
-              });
+    for (GroupShare group : getGroupShares(table, keySpaceIds)) {
+      List<NodeId> nodes = readers.apply(group.route());
+      nodes.forEach(node -> shares.merge(node, group.share() / nodes.size(), Double::sum));
     }
     return shares;
   }
@@ -157,29 +162,32 @@ final class DataLocator {
     return remoteCount / suffixes.size();
   }
 
-  /** Returns the node that serves each group of {@code keySpaceIds}; the leader if several do. */
-  Map<GroupId, NodeId> listCopiesByGroup(List<Integer> keySpaceIds, CopyPreference copies) {
-    Map<GroupId, NodeId> nodes = new TreeMap<>();
-    for (int keySpaceId : keySpaceIds) {
-      for (Layout.Segment segment :
-          environment.layout().partitionSpan(StorageKeys.createSpan(keySpaceId))) {
-        List<NodeId> chosen = listCopies(segment.route(), copies);
-        nodes.put(
-            segment.route().getGroupId(),
-            chosen.size() == 1 ? chosen.getFirst() : segment.route().leader());
-      }
-    }
-    return nodes;
+  /**
+   * Returns each group's share of the rows of {@code table} in {@code keySpaceIds}, in the order of
+   * the groups' identifiers. The slices of a table have mostly the same groups.
+   */
+  private List<GroupShare> getGroupShares(TableDescriptor table, List<Integer> keySpaceIds) {
+    return groupSharesByKeySpaces.computeIfAbsent(
+        keySpaceIds,
+        _ -> {
+          Map<GroupId, GroupShare> shares = new HashMap<>();
+          for (int keySpaceId : keySpaceIds) {
+            addGroupShares(table, keySpaceId, 1.0 / keySpaceIds.size(), shares);
+          }
+          return shares.values().stream()
+              .sorted(Comparator.comparing(share -> share.route().getGroupId()))
+              .toList();
+        });
   }
 
-  private Map<GroupId, Double> computeGroupShares(TableDescriptor table, int keySpaceId) {
+  private void addGroupShares(
+      TableDescriptor table, int keySpaceId, double weight, Map<GroupId, GroupShare> shares) {
     List<Layout.Segment> segments =
         environment
             .layout()
             .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES));
     List<Bytes> quantiles = estimator.getStatistics(table).suffixQuantiles();
     double totalWeight = quantiles.size() + MIN_SEGMENT_WEIGHT * segments.size();
-    Map<GroupId, Double> shares = new TreeMap<>();
     int position = 0;
     for (Layout.Segment segment : segments) {
       Bytes end = StorageKeys.getSuffix(segment.span().end());
@@ -189,20 +197,27 @@ final class DataLocator {
       }
       shares.merge(
           segment.route().getGroupId(),
-          (position - start + MIN_SEGMENT_WEIGHT) / totalWeight,
-          Double::sum);
+          new GroupShare(
+              segment.route(), weight * (position - start + MIN_SEGMENT_WEIGHT) / totalWeight),
+          GroupShare::add);
     }
-    return shares;
+  }
+
+  private List<NodeId> listCopies(GroupRoute route, CopyPreference copies) {
+    return copiesByGroup.computeIfAbsent(
+        new CopyKey(route.getGroupId(), copies), _ -> chooseCopies(route, copies));
+  }
+
+  private double getSiteLoad(NodeId node) {
+    return loadsBySite.computeIfAbsent(
+        environment.topology().getSiteOf(node),
+        _ -> Math.max(environment.getSiteUtilization(node), environment.getReservedLoad(node)));
   }
 
   /** As in a schedule, the other copies replace those that are busy. */
-  private List<NodeId> listCopies(GroupRoute route, CopyPreference copies) {
+  private List<NodeId> chooseCopies(GroupRoute route, CopyPreference copies) {
     List<NodeId> voters = route.descriptor().voters();
-    List<NodeId> idleNodes =
-        NodeLoads.removeBusyNodes(
-            voters,
-            node ->
-                Math.max(environment.getSiteUtilization(node), environment.getReservedLoad(node)));
+    List<NodeId> idleNodes = NodeLoads.removeBusyNodes(voters, this::getSiteLoad);
     List<NodeId> preferred =
         switch (copies) {
           case LEADER -> List.of(route.leader());

@@ -17,7 +17,6 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression.Constant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -309,18 +308,13 @@ public final class PhysicalPlanner {
   private TableAccess describeScan(TableRead read, Search search) {
     TableDescriptor table = read.table();
     SliceRange slices = search.estimator.pruneSlices(table, read.filter());
-    BitSet readColumns = read.listReadColumns();
     return new TableAccess(
         table.id(),
         table.id(),
         true,
-        readColumns.stream().boxed().toList(),
+        read.listReadColumns().stream().boxed().toList(),
         read.filter(),
-        columns.getRowCount(table) * search.estimator.estimateSliceFraction(table, slices),
-        pricer
-            .getLocator()
-            .listCopiesByGroup(
-                table.layout().listKeySpaces(readColumns, slices), search.variant.copies()));
+        columns.getRowCount(table) * search.estimator.estimateSliceFraction(table, slices));
   }
 
   private TableAccess describeSeek(TableRead read, IndexAccess access, double rowCount) {
@@ -331,7 +325,6 @@ public final class PhysicalPlanner {
         false,
         read.listReadColumns().stream().boxed().toList(),
         read.filter(),
-        rowCount,
-        pricer.getLocator().listCopiesByGroup(List.of(keySpaceId), CopyPreference.LEADER));
+        rowCount);
   }
 }
