@@ -177,6 +177,9 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     cluster.run(60, loaders);
     int groupCount = cluster.getGroups().size();
     assertThat(groupCount).isGreaterThan(3 * 6);
+    assertThat(cluster.getGroups())
+        .filteredOn(group -> group.bytesByKeySpace().containsKey(SyntheticBank.ACCOUNT_INDEX))
+        .hasSizeGreaterThanOrEqualTo(6);
 
     cluster.restartAllocator(/* keepsMemory= */ false);
     cluster.run(30, loaders);
