@@ -75,7 +75,8 @@ final class LoadedRanges {
           runs.forEach(run -> weights.put(run.getFirst().firstValue(), 1.0));
           // Few sites have long runs by chance, unless their many nodes call for many samples.
           if (siteCount > 1
- && Math.max(siteCount, nodeCount / NODES_PER_SCATTERED_PART) >= MIN_SCATTERED_SITE_COUNT
+              && Math.max(siteCount, nodeCount / NODES_PER_SCATTERED_PART)
+                  >= MIN_SCATTERED_SITE_COUNT
               && weights.size() >= MIN_SCATTERED_RUNS_PER_SITE * siteCount
               && weights.size() >= MIN_SAMPLES_PER_SCATTERED_PART * partCount) {
             cuts.put(family, KeyCuts.findAtDepth(weights, 1, (double) partCount));

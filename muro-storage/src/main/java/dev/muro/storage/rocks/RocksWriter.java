@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.buffer.NetWrites;
 import dev.muro.storage.segment.SegmentManifest;
@@ -75,13 +76,16 @@ final class RocksWriter implements AutoCloseable {
     }
   }
 
-  /** Returns true only if RocksDB has no entry in {@code range}, and not many deleted ones. */
-  boolean isEmpty(Span range) {
+  /**
+   * Returns the first key of {@code range} in RocksDB, or else its end. After many deleted entries
+   * it returns its start.
+   */
+  Bytes findVacantEnd(Span range) {
     try {
-      return runIngester.isEmpty(range, MAX_SKIPPED_ENTRY_COUNT);
+      return runIngester.findVacantEnd(range, MAX_SKIPPED_ENTRY_COUNT);
     } catch (RocksDBException e) {
       if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
-        return false;
+        return range.start();
       }
       throw failures.reportFailure("read of range " + range + " failed", e);
     }

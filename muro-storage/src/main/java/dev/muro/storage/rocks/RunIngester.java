@@ -190,7 +190,7 @@ final class RunIngester {
         || run.sizeBytes() < MIN_RUN_BYTES_PER_FILE * fileCount
         || !hasDiskSpace()
         || isSealed.test(run.range())
-        || !isEmpty(run.range(), /* maxSkippedCount= */ 0)
+        || !isEmpty(run.range())
         || !tryWriteFile(run)) {
       memtable.writeBatch(run.writes());
       return 0;
@@ -237,8 +237,15 @@ final class RunIngester {
         == DiskSpace.AVAILABLE;
   }
 
-  /** Fails as incomplete after {@code maxSkippedCount} deleted entries, unless that is 0. */
-  boolean isEmpty(Span range, long maxSkippedCount) throws RocksDBException {
+  private boolean isEmpty(Span range) throws RocksDBException {
+    return findVacantEnd(range, 0).equals(range.end());
+  }
+
+  /**
+   * Returns the first key of {@code range}, or else its end. Fails as incomplete after {@code
+   * maxSkippedCount} deleted entries, unless that is 0.
+   */
+  Bytes findVacantEnd(Span range, long maxSkippedCount) throws RocksDBException {
     try (Slice end = new Slice(range.end().unwrap());
         ReadOptions readOptions =
             new ReadOptions()
@@ -249,7 +256,7 @@ final class RunIngester {
         RocksIterator stored = database.newIterator(readOptions)) {
       stored.seek(range.start().unwrap());
       stored.status();
-      return !stored.isValid();
+      return stored.isValid() ? Bytes.wrap(stored.key()) : range.end();
     }
   }
 

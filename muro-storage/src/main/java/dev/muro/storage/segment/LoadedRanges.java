@@ -3,33 +3,40 @@ package dev.muro.storage.segment;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * The ranges whose runs become segments, and from where on RocksDB has no entry in each. A seek
- * opens every file of level 0, so one for each run would cost half as much as encoding it. Not
+ * The ranges whose runs become segments, and the parts of them in which RocksDB has no entry. A
+ * seek opens every file of level 0, so one for each run would cost more than encoding it. Not
  * thread-safe.
  */
 final class LoadedRanges {
-  private final List<Span> ranges;
-  private final Predicate<Span> isEmptyInDatabase;
+  private final Function<Span, Bytes> vacantEndFinder;
 
-  /**
-   * For each range, an end of it that RocksDB lacks, possibly empty; null before the first seek.
-   */
-  private final @Nullable Span[] vacantEnds;
+  /** The ranges in which a seek has found no vacancy since {@link #setRanges}. */
+  private final BitSet crowdedIndexes = new BitSet();
 
-  /** {@code ranges} are disjoint and ascending. */
-  LoadedRanges(List<Span> ranges, Predicate<Span> isEmptyInDatabase) {
-    this.ranges = ranges;
-    this.isEmptyInDatabase = isEmptyInDatabase;
-    vacantEnds = new Span[ranges.size()];
+  private List<Span> ranges = List.of();
+
+  /** Normalized, and within {@link #ranges}. Each stream of a load continues in one of them. */
+  private List<Span> vacantSpans = List.of();
+
+  /** {@code vacantEndFinder} returns a key of a span, or its end, below which it has no entry. */
+  LoadedRanges(Function<Span, Bytes> vacantEndFinder) {
+    this.vacantEndFinder = vacantEndFinder;
   }
 
   List<Span> getRanges() {
     return ranges;
+  }
+
+  /** {@code newRanges} are disjoint and ascending. */
+  void setRanges(List<Span> newRanges) {
+    ranges = newRanges;
+    vacantSpans = SpanSets.intersect(vacantSpans, SpanSets.normalize(newRanges));
+    crowdedIndexes.clear();
   }
 
   int findFirstEndingAbove(Bytes key) {
@@ -40,26 +47,28 @@ final class LoadedRanges {
    * Returns true only if RocksDB has no entry in {@code part}, which overlaps range {@code index}.
    */
   boolean isVacant(int index, Span part) {
-    Span vacantEnd = vacantEnds[index];
-    if (vacantEnd == null) {
-      Span range = ranges.get(index);
-      Span rest = new Span(Bytes.max(range.start(), part.start()), range.end());
-      vacantEnd = isEmptyInDatabase.test(rest) ? rest : createEmptyEnd(index);
-      vacantEnds[index] = vacantEnd;
+    Span known = SpanSets.findContaining(vacantSpans, part.start());
+    if (known != null && known.contains(part)) {
+      return true;
     }
-    return (!vacantEnd.isEmpty() && vacantEnd.contains(part)) || isEmptyInDatabase.test(part);
+    Span range = ranges.get(index);
+    if (range.contains(part) && !crowdedIndexes.get(index)) {
+      Span vacant =
+          new Span(part.start(), vacantEndFinder.apply(new Span(part.start(), range.end())));
+      if (vacant.contains(part)) {
+        vacantSpans = SpanSets.union(vacantSpans, List.of(vacant));
+        return true;
+      }
+      crowdedIndexes.set(index);
+    }
+    return vacantEndFinder.apply(part).equals(part.end());
   }
 
   /** Call it when RocksDB gets or has got entries in {@code written}. */
   void recordWrites(Span written) {
-    for (int index = findFirstEndingAbove(written.start());
-        index < ranges.size() && ranges.get(index).overlaps(written);
-        index++) {
-      vacantEnds[index] = createEmptyEnd(index);
+    int index = SpanSets.findFirstEndingAbove(vacantSpans, span -> span, written.start());
+    if (index < vacantSpans.size() && vacantSpans.get(index).overlaps(written)) {
+      vacantSpans = SpanSets.subtract(vacantSpans, List.of(written));
     }
-  }
-
-  private Span createEmptyEnd(int index) {
-    return new Span(ranges.get(index).end(), ranges.get(index).end());
   }
 }

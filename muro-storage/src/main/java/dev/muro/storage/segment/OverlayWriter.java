@@ -21,7 +21,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +97,7 @@ public final class OverlayWriter {
   private final List<Span> importedRanges = new ArrayList<>();
 
   private final RunInliner inliner;
-  private final Predicate<Span> isEmptyInDatabase;
+  private final Function<Span, Bytes> vacantEndFinder;
 
   /** The writes to each key space, by its key prefix; null until they are first taken. */
   private @Nullable Map<Bytes, WriteActivity> activities;
@@ -111,18 +111,19 @@ public final class OverlayWriter {
    * Creates a writer that inlines no run until {@link #setLoadedRanges}.
    *
    * @param database applies a batch to RocksDB atomically
-   * @param isEmptyInDatabase returns true only if RocksDB has no entry in a range
+   * @param vacantEndFinder returns a key of a range, or its end, below which RocksDB has no entry
+   *     of it
    * @param formatUpgrade see {@link SegmentSealer.Host#prepareForSegments}
    * @param maxInlineBytes bounds the heap that inline segments take
    */
   public OverlayWriter(
       SegmentManifest manifest,
       Consumer<NetWrites> database,
-      Predicate<Span> isEmptyInDatabase,
+      Function<Span, Bytes> vacantEndFinder,
       Runnable formatUpgrade,
       long maxInlineBytes) {
-    this.isEmptyInDatabase = isEmptyInDatabase;
-    inliner = new RunInliner(manifest, isEmptyInDatabase, formatUpgrade, maxInlineBytes);
+    this.vacantEndFinder = vacantEndFinder;
+    inliner = new RunInliner(manifest, vacantEndFinder, formatUpgrade, maxInlineBytes);
     this.manifest = manifest;
     this.database = writes -> writeUnlessFailed(writes, database);
   }
@@ -310,7 +311,7 @@ public final class OverlayWriter {
   void setLoadedRanges(List<Span> ranges) {
     lock.lock();
     try {
-      inliner.setLoadedRanges(ranges);
+      inliner.getLoadedRanges().setRanges(ranges);
     } finally {
       lock.unlock();
     }
@@ -422,7 +423,8 @@ public final class OverlayWriter {
       }
       List<Extent> extents = manifest.getSet().listExtents(range);
       boolean hasOnlySegments =
-          extents.stream().anyMatch(Extent::isRun) && isEmptyInDatabase.test(range);
+          extents.stream().anyMatch(Extent::isRun)
+              && vacantEndFinder.apply(range).equals(range.end());
       activeSeal = new Seal(range, viewOpener.get(), extents, hasOnlySegments);
       return activeSeal;
     } finally {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,32 +53,26 @@ final class RunInliner {
   record Result(List<Run> runs, List<Span> vacantRanges) {}
 
   private final SegmentManifest manifest;
-  private final Predicate<Span> isEmptyInDatabase;
   private final Runnable formatUpgrade;
   private final long maxHeapBytes;
   private final SegmentWriter encoder = SegmentWriter.createInline();
 
   /** A run lies in one of them. */
-  private LoadedRanges loadedRanges;
+  private final LoadedRanges loadedRanges;
 
   RunInliner(
       SegmentManifest manifest,
-      Predicate<Span> isEmptyInDatabase,
+      Function<Span, Bytes> vacantEndFinder,
       Runnable formatUpgrade,
       long maxHeapBytes) {
     this.formatUpgrade = formatUpgrade;
     this.manifest = manifest;
-    this.isEmptyInDatabase = isEmptyInDatabase;
     this.maxHeapBytes = maxHeapBytes;
-    loadedRanges = new LoadedRanges(List.of(), isEmptyInDatabase);
+    loadedRanges = new LoadedRanges(vacantEndFinder);
   }
 
   long getMaxHeapBytes() {
     return maxHeapBytes;
-  }
-
-  void setLoadedRanges(List<Span> ranges) {
-    loadedRanges = new LoadedRanges(ranges, isEmptyInDatabase);
   }
 
   LoadedRanges getLoadedRanges() {
