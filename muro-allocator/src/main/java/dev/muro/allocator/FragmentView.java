@@ -9,6 +9,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.WorkClass;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
@@ -93,26 +94,31 @@ public final class FragmentView {
       fragments.add(new Fragment(part.relation(), part.segment(), spans.size()));
       spans.add(part.segment().span());
     }
-    Map<GroupId, CompletableFuture<List<Long>>> sizesByGroup = new HashMap<>();
-    spansByGroup.forEach((id, spans) -> sizesByGroup.put(id, admin.estimateSizes(spans)));
-    loop.schedule(
-        SIZE_TIMEOUT.toNanos(),
-        () ->
-            spansByGroup
-                .keySet()
-                .forEach(id -> requireNonNull(sizesByGroup.get(id)).cancel(false)));
+    List<CompletableFuture<List<Long>>> calls =
+        spansByGroup.values().stream().map(admin::estimateSizes).toList();
+    loop.schedule(SIZE_TIMEOUT.toNanos(), () -> calls.forEach(call -> call.cancel(false)));
+    Map<GroupId, Integer> callIndexes = new HashMap<>();
+    spansByGroup.keySet().forEach(id -> callIndexes.put(id, callIndexes.size()));
+    // A large cluster has a hundred thousand rows, whose formatting would stall the node loop.
     return Futures.collectAll(
-        fragments.stream()
-            .map(
-                fragment ->
-                    requireNonNull(sizesByGroup.get(fragment.segment().route().getGroupId()))
-                        .handle(
-                            (sizes, failure) ->
-                                createRow(
-                                    fragment.relation(),
-                                    fragment.segment(),
-                                    failure == null ? sizes.get(fragment.indexInGroup()) : null)))
-            .toList());
+            calls.stream().map(call -> call.exceptionally(_ -> List.of())).toList())
+        .thenCompose(
+            sizesByCall ->
+                loop.offload(
+                    WorkClass.READ,
+                    () -> {
+                      List<Row> rows = new ArrayList<>();
+                      for (Fragment fragment : fragments) {
+                        GroupId id = fragment.segment().route().getGroupId();
+                        List<Long> sizes = sizesByCall.get(requireNonNull(callIndexes.get(id)));
+                        rows.add(
+                            createRow(
+                                fragment.relation(),
+                                fragment.segment(),
+                                sizes.isEmpty() ? null : sizes.get(fragment.indexInGroup())));
+                      }
+                      return rows;
+                    }));
   }
 
   private Row createRow(StoredRelation relation, Layout.Segment segment, @Nullable Long sizeBytes) {
