@@ -1,5 +1,7 @@
 package dev.muro.sim.sql;
 
+import dev.muro.engine.feed.FeedService;
+
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -122,6 +124,10 @@ final class SqlNode {
 
   Catalog getCatalog() {
     return getCatalogStore().getCache().getCatalog();
+  }
+
+  FeedService getFeed() {
+    return services.feed();
   }
 
   KeyHints getHints() {
