@@ -28,10 +28,6 @@ import org.jspecify.annotations.Nullable;
  * fenceKeys} exist. Thread-safe; every method blocks.
  */
 public final class BackupService {
-  /** Tasks compute and wait for files, which would occupy the few carriers of virtual threads. */
-  public static final Executor TASK_THREADS =
-      task -> Thread.ofPlatform().name("backup").daemon().start(task);
-
   static final String SNAPSHOT_KIND = "backup";
   static final String ARCHIVE_KIND = "archive";
   private static final String RESTORE_KIND = "restore";

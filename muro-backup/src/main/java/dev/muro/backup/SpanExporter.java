@@ -106,7 +106,7 @@ final class SpanExporter {
           if (changedKeys == null) {
             yield scanChanges(view, span);
           }
-          changedKeys.listKeys(spans).forEach(key -> addChanges(view, key));
+          changedKeys.listKeys(spans).forEach(changed -> addChanges(view, changed.key(), changed.firstTimestamp() - 1));
           yield span.end();
         }
       }
@@ -122,7 +122,7 @@ final class SpanExporter {
         changedKey -> {
           int fileCount = files.size();
           if (changedKey != null) {
-            addChanges(view, changedKey);
+            addChanges(view, changedKey, task.afterTimestamp());
           }
           return continuesAfterKey(fileCount);
         });
@@ -195,8 +195,8 @@ final class SpanExporter {
     workStartNanos = context.getNowNanos();
   }
 
-  private void addChanges(StoreView view, Bytes key) {
-    KeyVersion.listVersions(view, key, task.afterTimestamp(), task.timestamp())
+  private void addChanges(StoreView view, Bytes key, long afterTimestamp) {
+ KeyVersion.listVersions(view, key, afterTimestamp, task.timestamp())
         .forEach(this::addVersion);
   }
 

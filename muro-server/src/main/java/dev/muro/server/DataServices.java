@@ -49,7 +49,7 @@ public record DataServices(
     BackupService backups,
     ChangeSource changes,
     StallPolicy stalls,
-    Executor taskExecutor) {
+    Executor exportExecutor) {
 
   /**
    * Recovers the stored replicas and starts all services, whose blocking work runs on {@code
@@ -63,7 +63,7 @@ public record DataServices(
       CatalogCache catalog,
       Supplier<NodeResources> resources,
       Executor executor,
-      Executor backupExecutor,
+      Executor exportExecutor,
       String password,
       int backfillBatchRows,
       StagingLimits stagingLimits) {
@@ -147,12 +147,12 @@ public record DataServices(
                 replicas.getAdmin(),
                 jobs,
                 transactions.getChangeSource(),
-                new LocationThreads(environment, backupExecutor),
+                new LocationThreads(environment, exportExecutor),
                 secrets,
                 stalls),
-            backupExecutor),
+            exportExecutor),
         transactions.getChangeSource(),
         stalls,
-        backupExecutor);
+        exportExecutor);
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import dev.muro.common.ThreadClass;
+
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.backup.BackupService;
 import dev.muro.catalog.Catalog;
@@ -100,6 +102,13 @@ public final class MuroNode implements AutoCloseable {
   private final RedundancyCheck redundancy;
   private final DamageRepair repair;
   private final OperatorService operators;
+  /**
+   * The tasks of backups and replication slots compute and wait for files, which would occupy the few
+   * carriers of virtual threads.
+   */
+  private static final Executor EXPORT_THREADS =
+      Executors.newCachedThreadPool(ThreadClass.MAINTENANCE.createFactory("export-"));
+
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
 
   /** What {@link #close} closes, the most recently opened first. */
@@ -360,7 +369,7 @@ public final class MuroNode implements AutoCloseable {
                         catalog,
                         new ResourceMeter(directory.getStoreDirectory())::measureResources,
                         this::executeUnlessClosed,
-                        BackupService.TASK_THREADS,
+                        EXPORT_THREADS,
                         config.password(),
                         RewriteService.DEFAULT_BATCH_ROWS,
                         StagingLimits.DEFAULT),

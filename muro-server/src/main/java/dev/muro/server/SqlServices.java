@@ -172,7 +172,7 @@ public record SqlServices(
                 groups,
                 data.changes(),
                 queries.getTaskService().getMemoryPool(),
-                data.taskExecutor())));
+                data.exportExecutor())));
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
     refreshTasks.put(CATALOG_TASK, data.leases().catalog()::renewLease);
     refreshTasks.put("placement constraints", placements::migrateConstraints);

@@ -66,7 +66,7 @@ class PostgresSubscriberTest extends ClusterTestBase {
         "INSERT INTO accounts SELECT n, n % 10, 0, 'terms ' || n FROM generate_series(0, "
             + (ACCOUNT_COUNT - 1)
             + ") n",
-        "INSERT INTO postings SELECT n % 40, n, 0, '2020-01-15', md5(n::text) || md5((-n)::text) FROM generate_series(1, 8000) n",
+        "INSERT INTO postings SELECT n % 40, n, 0, '2020-01-15', md5(n::text) || md5((-n)::text) FROM generate_series(1, 13000) n",
         "CREATE PUBLICATION p FOR ALL TABLES");
     try (PostgresServer postgres = PostgresServer.start();
         Connection subscriber = postgres.connect();
@@ -108,16 +108,16 @@ class PostgresSubscriberTest extends ClusterTestBase {
   }
 
   private void changeCluster(Connection subscriber) throws Exception {
+    while (!hasSegment(2)) {
+      Thread.sleep(50);
+    }
     List<String> nodes = executeSql("SELECT node_name FROM muro.nodes ORDER BY 1");
     String placement = "CALL muro.place_rows('customers', %s, '%s', '%s')";
     executeSql(
         "CALL muro.split_rows('customers', '3', '6')",
         placement.formatted("'6', NULL", nodes.get(1), String.join(",", nodes.subList(1, 4))),
         "ALTER TABLE accounts SET (column_groups = 'terms')");
-    // The past slice is sealed, and then changed.
-    while (!hasSegment(2)) {
-      Thread.sleep(50);
-    }
+    
     cluster.executeWhenAvailable(TELLER_NODE, "UPDATE postings SET memo = 'sealed' WHERE id < 50");
     // The first node leads the system group and serves the slot. The second leads the moved rows.
     for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {

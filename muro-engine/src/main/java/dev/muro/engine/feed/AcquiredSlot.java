@@ -25,7 +25,7 @@ final class AcquiredSlot {
   private final ReplicationSlot.Owner owner;
 
   /** As last read or written. */
-  private ReplicationSlot record;
+  private volatile ReplicationSlot record;
 
   private AcquiredSlot(FeedService service, ReplicationSlot record) {
     context = service.getContext();

@@ -79,12 +79,11 @@ final class HistoryReader {
   private void readGroup(
       StoreView view, ChangeView.@Nullable ChangedKeys changedKeys, List<Span> spans) {
     if (changedKeys != null && !request.includesUnchanged() && hasRoom()) {
-      for (Bytes key : changedKeys.listKeys(spans)) {
+      for (ChangeView.ChangedKey changed : changedKeys.listKeys(spans)) {
         if (!hasRoom()) {
-          remainingSpans.addAll(SpanSets.subtract(spans, List.of(new Span(Bytes.EMPTY, key))));
-          return;
-        }
-        addHistory(view, key);
+          remainingSpans.addAll(SpanSets.subtract(spans, List.of(new Span(Bytes.EMPTY, changed.key()))));
+ return; }
+ addHistory(view, changed.key(), changed.isNew() ? changed.firstTimestamp() : request.afterTimestamp());
       }
       return;
     }
@@ -99,7 +98,7 @@ final class HistoryReader {
   /** Returns the end of the keys that it has read. */
   private Bytes scanSpan(StoreView view, Span span) {
     if (span.end().equals(span.start().successor())) {
-      addHistory(view, span.start());
+      addHistory(view, span.start(), request.afterTimestamp());
       return span.end();
     }
     return ChangeScan.scanSpan(
@@ -109,7 +108,7 @@ final class HistoryReader {
         key -> {
           scannedKeyCount++;
           if (key != null) {
-            addHistory(view, key);
+            addHistory(view, key, request.afterTimestamp());
           }
           return hasRoom();
         });
@@ -121,18 +120,22 @@ final class HistoryReader {
         && !isRangeTooLong;
   }
 
-  private void addHistory(StoreView view, Bytes key) {
+  /** {@code lowestTimestamp} is just below the range, or the one at which the key was inserted. */
+  private void addHistory(StoreView view, Bytes key, long lowestTimestamp) {
+    Bytes initialValue = null;
     List<ValueHistory.Version> versions = new ArrayList<>(1);
     for (KeyVersion version :
-        KeyVersion.listVersions(view, key, request.afterTimestamp(), request.timestamp())
-            .reversed()) {
-      versions.add(new ValueHistory.Version(version.timestamp(), version.value()));
+        KeyVersion.listVisibleVersions(view, key, lowestTimestamp, request.timestamp()).reversed()) {
+      if (version.timestamp() <= request.afterTimestamp()) {
+        initialValue = version.value();
+      } else {
+        versions.add(new ValueHistory.Version(version.timestamp(), version.value()));
+      }
     }
     if (versions.isEmpty() && !request.includesUnchanged()) {
       return;
     }
-    ValueHistory history =
-        new ValueHistory(key, Mvcc.get(view, key, request.afterTimestamp()).value(), versions);
+    ValueHistory history = new ValueHistory(key, initialValue, versions);
     if (versions.size() > 1 && history.computeSizeBytes() > MAX_HISTORY_BYTES) {
       isRangeTooLong = true;
     } else if (!versions.isEmpty() || history.initialValue() != null) {

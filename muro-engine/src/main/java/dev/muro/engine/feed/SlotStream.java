@@ -55,6 +55,7 @@ final class SlotStream implements ReplicationStream {
   private List<Message> messages = new ArrayList<>();
   private long messageBytes;
   private long confirmationNanos;
+  private CompletableFuture<Void> confirmation = CompletableFuture.completedFuture(null);
 
   /** Confined to the session. */
   private long sentLsn;
@@ -114,14 +115,12 @@ final class SlotStream implements ReplicationStream {
   /** Returns whether the next round should wait. */
   private boolean tryRunRound() {
     try {
-      if (context.getNowNanos() - confirmationNanos >= CONFIRMATION_INTERVAL_NANOS) {
-        slot.confirmTimestamp(confirmedTimestamp);
-        confirmationNanos = context.getNowNanos();
-      }
+      startConfirmationIfDue();
       boolean isCurrent = collector.collectRound(encoder);
       queueBatch();
       return isCurrent;
     } catch (SnapshotTooOldException e) {
+      awaitConfirmation();
       slot.markLost("the versions after its position were collected");
       slot.checkNotLost();
       throw e;
@@ -133,6 +132,21 @@ final class SlotStream implements ReplicationStream {
       LOG.info("slot {} waits for an outage: {}", slot.getRecord().name(), e.getMessage());
       return true;
     }
+  }
+
+  /** Stores the position beside the rounds, and throws the failure of the previous attempt. */
+  private void startConfirmationIfDue() {
+    CompletableFuture<Void> previous = confirmation;
+    if (previous.isDone() && context.getNowNanos() - confirmationNanos >= CONFIRMATION_INTERVAL_NANOS) {
+      confirmationNanos = context.getNowNanos();
+      confirmation =
+          CompletableFuture.runAsync(() -> slot.confirmTimestamp(confirmedTimestamp), context.executor());
+      Futures.await(previous);
+    }
+  }
+
+  private void awaitConfirmation() {
+    var _ = Futures.await(confirmation.handle((_, _) -> true));
   }
 
   private void addMessage(Message message) {
@@ -201,6 +215,7 @@ final class SlotStream implements ReplicationStream {
     CancellationScope.runUncancellable(
         () -> {
           var _ = Futures.await(producer.handle((_, _) -> true));
+ awaitConfirmation();
           try {
             slot.confirmTimestamp(confirmedTimestamp);
           } catch (MuroException e) {

@@ -23,29 +23,40 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
   /** As above, without the versions above {@code timestamp}. */
   public static List<KeyVersion> listVersions(
       StoreReader reader, Bytes key, long afterTimestamp, long timestamp) {
-    List<KeyVersion> versions = new ArrayList<>(1);
+    List<KeyVersion> versions = listVisibleVersions(reader, key, afterTimestamp + 1, timestamp);
+    versions.removeIf(version -> version.timestamp <= afterTimestamp);
+    return versions;
+  }
+
+  /**
+   * Returns the versions of {@code key} that a read at some timestamp from {@code lowestTimestamp} to
+   * {@code highestTimestamp} sees, newest first.
+   */
+  public static List<KeyVersion> listVisibleVersions(
+      StoreReader reader, Bytes key, long lowestTimestamp, long highestTimestamp) {
+    List<KeyVersion> versions = new ArrayList<>(2);
     Bytes newest = reader.get(VersionCodec.encodeNewestKey(key));
+    if (newest == null) {
+      return versions;
+    }
     long nextTimestamp =
-        newest == null
-            ? 0
-            : addVersions(
-                key, newest, VersionChain.getOldestTimestamp(newest), timestamp, versions);
-    if (nextTimestamp > afterTimestamp) {
+        addVersions(key, newest, VersionChain.getOldestTimestamp(newest), lowestTimestamp, highestTimestamp, versions);
+    if (nextTimestamp >= lowestTimestamp && nextTimestamp > 0) {
       try (StoreIterator history =
           reader.openIterator(
               VersionCodec.getHistoryRange(key, nextTimestamp), Direction.FORWARD)) {
-        while (nextTimestamp > afterTimestamp && history.next()) {
+        while (nextTimestamp >= lowestTimestamp && history.next()) {
           nextTimestamp =
               addVersions(
                   key,
                   history.getValue(),
                   VersionCodec.decodeHistoryTimestamp(history.getKey()),
+                  lowestTimestamp,
                   nextTimestamp,
                   versions);
         }
       }
     }
-    versions.removeIf(version -> version.timestamp <= afterTimestamp);
     return versions;
   }
 
@@ -73,17 +84,16 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
   }
 
   /**
-   * Adds the versions in {@code stored} up to {@code highestTimestamp}, and returns a timestamp
+   * Adds the versions in {@code stored} that are visible from {@code lowestTimestamp} to {@code highestTimestamp}, and returns a timestamp
    * just below them.
    */
   private static long addVersions(
       Bytes key,
       Bytes stored,
-      long oldestTimestamp,
-      long highestTimestamp,
+      long oldestTimestamp, long lowestTimestamp, long highestTimestamp,
       List<KeyVersion> versions) {
     long readTimestamp = highestTimestamp;
-    while (readTimestamp >= oldestTimestamp) {
+    while (readTimestamp >= Math.max(oldestTimestamp, lowestTimestamp)) {
       long writeTimestamp =
           Math.max(oldestTimestamp, VersionChain.findVersionTimestamp(stored, readTimestamp));
       versions.add(

@@ -26,6 +26,14 @@ public sealed interface ChangeView {
   /** The keys with a version in the requested range of timestamps. Thread-safe. */
   interface ChangedKeys {
     /** Returns those in the normalized {@code spans}, in ascending order. */
-    List<Bytes> listKeys(List<Span> spans);
+    List<ChangedKey> listKeys(List<Span> spans);
   }
+
+  /**
+   * A changed key. Its first commit spares a reader the search for older versions.
+   *
+   * @param firstTimestamp that of its first commit in the range
+   * @param isNew true only if the key was absent before that commit
+   */
+  record ChangedKey(Bytes key, long firstTimestamp, boolean isNew) {}
 }

@@ -1,5 +1,8 @@
 package dev.muro.txn.state;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeStream {
   private static final int CHUNK_BYTES = 16 << 10;
 
-  /** Encoded commits: each has its timestamp, the number of its keys, and those. */
+  /** Encoded commits: each has its timestamp, the number of its keys, and each with whether it was absent. */
   private record Chunk(Bytes commits, long lowestTimestamp, long highestTimestamp) {}
 
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
@@ -48,8 +51,12 @@ public final class ChangeStream {
     }
     tail.writeLong(timestamp).writeVarInt(writes.size());
     for (int index = 0; index < writes.size(); index++) {
-      tail.writeBytes(
-          writes instanceof PackedWrites packed ? packed.getKey(index) : writes.get(index).key());
+      if (writes instanceof PackedWrites packed) {
+        tail.writeBytes(packed.getKey(index)).writeBoolean(packed.isInsert(index));
+      } else {
+        Write write = writes.get(index);
+        tail.writeBytes(write.key()).writeBoolean(write.kind() == Write.Kind.INSERT);
+      }
     }
     lowestTailTimestamp = Math.min(lowestTailTimestamp, timestamp);
     highestTailTimestamp = Math.max(highestTailTimestamp, timestamp);
@@ -85,9 +92,9 @@ public final class ChangeStream {
     return spans -> decodeKeys(selected, afterTimestamp, timestamp, spans);
   }
 
-  private static List<Bytes> decodeKeys(
+  private static List<ChangeView.ChangedKey> decodeKeys(
       List<Bytes> chunks, long afterTimestamp, long timestamp, List<Span> spans) {
-    List<Bytes> keys = new ArrayList<>();
+    NavigableMap<Bytes, ChangeView.ChangedKey> keys = new TreeMap<>();
     for (Bytes chunk : chunks) {
       BytesReader reader = new BytesReader(chunk);
       while (reader.hasRemaining()) {
@@ -95,13 +102,14 @@ public final class ChangeStream {
         boolean isSelected = commitTimestamp > afterTimestamp && commitTimestamp <= timestamp;
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
           Bytes key = reader.readBytes();
+ boolean isNew = reader.readBoolean();
           if (isSelected && SpanSets.findContaining(spans, key) != null) {
-            keys.add(key);
+            keys.merge(key, new ChangeView.ChangedKey(key, commitTimestamp, isNew), (earlier, later) -> later.firstTimestamp() < earlier.firstTimestamp() ? later : earlier);
           }
         }
       }
     }
-    return keys.stream().sorted().distinct().toList();
+    return List.copyOf(keys.values());
   }
 
   void startRecording(ChangeStreams newOwner, long lastCommitTimestamp) {
