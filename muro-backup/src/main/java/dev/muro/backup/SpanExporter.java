@@ -106,7 +106,9 @@ final class SpanExporter {
           if (changedKeys == null) {
             yield scanChanges(view, span);
           }
-          changedKeys.listKeys(spans).forEach(changed -> addChanges(view, changed.key(), changed.firstTimestamp() - 1));
+          changedKeys
+              .listKeys(spans)
+              .forEach(changed -> addChanges(view, changed.key(), changed.firstTimestamp() - 1));
           yield span.end();
         }
       }
@@ -196,8 +198,7 @@ final class SpanExporter {
   }
 
   private void addChanges(StoreView view, Bytes key, long afterTimestamp) {
- KeyVersion.listVersions(view, key, afterTimestamp, task.timestamp())
-        .forEach(this::addVersion);
+    KeyVersion.listVersions(view, key, afterTimestamp, task.timestamp()).forEach(this::addVersion);
   }
 
   /**

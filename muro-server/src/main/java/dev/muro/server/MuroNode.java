@@ -1,9 +1,6 @@
 package dev.muro.server;
 
-import dev.muro.common.ThreadClass;
-
 import dev.muro.allocator.PlannerAccess;
-import dev.muro.backup.BackupService;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -11,6 +8,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
+import dev.muro.common.ThreadClass;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
@@ -102,9 +100,10 @@ public final class MuroNode implements AutoCloseable {
   private final RedundancyCheck redundancy;
   private final DamageRepair repair;
   private final OperatorService operators;
+
   /**
-   * The tasks of backups and replication slots compute and wait for files, which would occupy the few
-   * carriers of virtual threads.
+   * The tasks of backups and replication slots compute and wait for files, which would occupy the
+   * few carriers of virtual threads.
    */
   private static final Executor EXPORT_THREADS =
       Executors.newCachedThreadPool(ThreadClass.MAINTENANCE.createFactory("export-"));

@@ -1,16 +1,16 @@
 package dev.muro.server;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.sql.Connection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.sql.SQLException;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
 import org.postgresql.replication.PGReplicationStream;
@@ -27,7 +27,9 @@ final class PgOutputReader implements AutoCloseable {
   private final PGReplicationStream stream;
   private final Map<Integer, String> relationsByOid = new HashMap<>();
 
-  /** Streams the publication {@code p} from {@code slotName}, and closes {@code connection} later. */
+  /**
+   * Streams the publication {@code p} from {@code slotName}, and closes {@code connection} later.
+   */
   PgOutputReader(Connection connection, String slotName, String startLsn) throws SQLException {
     this.connection = connection;
     try {
@@ -57,7 +59,8 @@ final class PgOutputReader implements AutoCloseable {
       switch (kind) {
         case 'R' -> readRelation(message);
         case 'I', 'U', 'D' -> {
-          StringBuilder change = new StringBuilder(kind + " " + relationsByOid.get(message.getInt()));
+          StringBuilder change =
+              new StringBuilder(kind + " " + relationsByOid.get(message.getInt()));
           while (message.hasRemaining()) {
             change.append(" ").append((char) message.get()).append(readTuple(message));
           }

@@ -1,28 +1,28 @@
 package dev.muro.server;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.postgresql.PGConnection;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import dev.muro.testpg.PostgresServer;
-import java.sql.SQLException;
-import java.util.Set;
-import java.io.StringReader;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import static dev.muro.server.TestCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.muro.server.TestCluster.executeSql;
+import dev.muro.testpg.PostgresServer;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGConnection;
 
 /**
  * Compares the stream of a slot with PostgreSQL's for the same statements. In a script, {@code --}
@@ -261,7 +261,9 @@ class PgOutputTest {
     for (String line : script.lines().toList()) {
       executeSql(
           connection,
-          line.equals("--") ? "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')" : line);
+          line.equals("--")
+              ? "SELECT pg_create_logical_replication_slot('slot', 'pgoutput')"
+              : line);
     }
     executeSql(connection, "INSERT INTO public.marker VALUES (1)");
   }

@@ -1,27 +1,28 @@
 package dev.muro.server;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testpg.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.nio.file.Files;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import dev.muro.testpg.PostgresServer;
-import java.util.Random;
-import java.sql.SQLException;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** PostgreSQL subscribes to a bank while its groups fail and change, and checks every commit. */
-@Timeout(240)
+@Timeout(180)
 class PostgresSubscriberTest extends ClusterTestBase {
   private static final int ACCOUNT_COUNT = 40;
   private static final int TELLER_COUNT = 3;
@@ -54,6 +55,10 @@ class PostgresSubscriberTest extends ClusterTestBase {
           .formatted(ACCOUNT_COUNT);
 
   private final AtomicBoolean isStopping = new AtomicBoolean();
+
+  /** A changed parent moves past postings, which are sealed only while nothing writes them. */
+  private final AtomicBoolean isSealed = new AtomicBoolean();
+
   private final AtomicLong postingIds = new AtomicLong(1_000_000);
 
   @Test
@@ -111,13 +116,15 @@ class PostgresSubscriberTest extends ClusterTestBase {
     while (!hasSegment(2)) {
       Thread.sleep(50);
     }
+    isSealed.set(true);
     List<String> nodes = executeSql("SELECT node_name FROM muro.nodes ORDER BY 1");
     String placement = "CALL muro.place_rows('customers', %s, '%s', '%s')";
     executeSql(
         "CALL muro.split_rows('customers', '3', '6')",
         placement.formatted("'6', NULL", nodes.get(1), String.join(",", nodes.subList(1, 4))),
-        "ALTER TABLE accounts SET (column_groups = 'terms')");
-    
+        "ALTER TABLE accounts SET (column_groups = 'terms')",
+        "ALTER TABLE postings SET (column_groups = 'memo')");
+
     cluster.executeWhenAvailable(TELLER_NODE, "UPDATE postings SET memo = 'sealed' WHERE id < 50");
     // The first node leads the system group and serves the slot. The second leads the moved rows.
     for (int nodeIndex = 0; nodeIndex < 2; nodeIndex++) {
@@ -166,7 +173,7 @@ class PostgresSubscriberTest extends ClusterTestBase {
                 + " INSERT INTO postings VALUES (%1$d, %3$d, %2$d, '2020-02-15');";
         int amount = random.nextInt(1, 100);
         String sql =
-            random.nextInt(50) == 0
+            random.nextInt(50) == 0 && isSealed.get()
                 ? "UPDATE accounts SET customer_id = %d WHERE id = %d"
                     .formatted(random.nextInt(10), source)
                 : posting.formatted(source, -amount, id) + posting.formatted(target, amount, id);

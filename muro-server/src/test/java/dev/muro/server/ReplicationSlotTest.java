@@ -1,23 +1,26 @@
 package dev.muro.server;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import org.assertj.core.api.ThrowableAssert;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slots and exported snapshots as their clients see them, at different nodes. */
 @Timeout(120)
 class ReplicationSlotTest extends ClusterTestBase {
-  private static final String CREATION = "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
+  private static final String CREATION =
+      "SELECT pg_create_logical_replication_slot('s', 'pgoutput')";
 
   @BeforeEach
   void createPublication() throws SQLException {
@@ -100,10 +103,40 @@ class ReplicationSlotTest extends ClusterTestBase {
     assertSqlState("42704", "SELECT pg_drop_replication_slot('missing')");
     assertSqlState("22P02", "SELECT pg_replication_slot_advance('s', 'x')");
     assertSqlState("42601", "IDENTIFY_SYSTEM");
-    assertFailure("0A000", () -> cluster.connectWithOptions(0, PgOutputReader.OPTIONS.replace("database", "true")));
-    executeSql("DROP PUBLICATION p", "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())");
+    assertFailure(
+        "0A000",
+        () -> cluster.connectWithOptions(0, PgOutputReader.OPTIONS.replace("database", "true")));
+    executeSql(
+        "DROP PUBLICATION p", "SELECT pg_replication_slot_advance('s', pg_current_wal_lsn())");
     try (PgOutputReader reader = openReader(0, "0/0")) {
       assertFailure("42704", reader::readTransaction);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SLOT; DROP PUBLICATION p; INSERT INTO t VALUES (1); CREATE PUBLICATION p FOR TABLE t",
+        "ALTER PUBLICATION p RENAME TO q; SLOT; INSERT INTO t VALUES (1); ALTER PUBLICATION q RENAME TO p"
+      })
+  void streamFailsWhereItsPublicationIsMissing(String script) throws SQLException {
+    executeSql(script.replace("SLOT", CREATION).split(";", -1));
+    executeSql("INSERT INTO t VALUES (2)");
+    try (PgOutputReader reader = openReader(0, "0/0")) {
+      assertFailure("42704", reader::readTransaction);
+    }
+  }
+
+  @Test
+  void publicationMayBeNewerThanTheSlot() throws SQLException {
+    executeSql(
+        "DROP PUBLICATION p",
+        CREATION,
+        "INSERT INTO t VALUES (1)",
+        "CREATE PUBLICATION p FOR TABLE t",
+        "INSERT INTO t VALUES (2)");
+    try (PgOutputReader reader = openReader(0, "0/0")) {
+      assertNextInsertion(reader, 2);
     }
   }
 
@@ -183,7 +216,8 @@ class ReplicationSlotTest extends ClusterTestBase {
     int port = cluster.getSqlPort(0);
     programs.runProgram(
         "pg_recvlogical", port, "", "-dmuro", "--slot=s", "--create-slot", "--plugin=pgoutput");
-    String lsn = executeSql("INSERT INTO t VALUES (4711)", "SELECT pg_current_wal_lsn()").getFirst();
+    String lsn =
+        executeSql("INSERT INTO t VALUES (4711)", "SELECT pg_current_wal_lsn()").getFirst();
     assertThat(
             programs.runProgram(
                 "pg_recvlogical",

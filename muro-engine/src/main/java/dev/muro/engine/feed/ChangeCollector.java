@@ -8,9 +8,11 @@ import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.schema.store.SystemKeys;
+import dev.muro.types.Lsns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +98,7 @@ public final class ChangeCollector {
         catalogs.isEmpty() ? new ValueHistory(Bytes.EMPTY, null, List.of()) : catalogs.getFirst();
     SchemaTransition steady = current;
     if (steady == null) {
-      PublishedSchema initial = readSchema(versions.initialValue(), timestamp);
+      PublishedSchema initial = readSchema(versions.initialValue(), timestamp, Catalog.EMPTY);
       steady = new SchemaTransition(initial, initial);
       current = steady;
     }
@@ -106,7 +108,7 @@ public final class ChangeCollector {
       if (FeedContext.decodeCatalogVersion(version.value()) == schema.getCatalog().version()) {
         continue;
       }
-      PublishedSchema next = readSchema(version.value(), version.timestamp());
+      PublishedSchema next = readSchema(version.value(), version.timestamp(), schema.getCatalog());
       if (!next.isEquivalentTo(schema)) {
         collectRange(steady, version.timestamp() - 1, sink);
         current = new SchemaTransition(schema, schema);
@@ -138,7 +140,8 @@ public final class ChangeCollector {
     timestamp = end;
   }
 
-  private PublishedSchema readSchema(@Nullable Bytes version, long versionTimestamp) {
+  private PublishedSchema readSchema(
+      @Nullable Bytes version, long versionTimestamp, Catalog previous) {
     Catalog catalog =
         context.readCatalog(FeedContext.decodeCatalogVersion(version), versionTimestamp).catalog();
     if (catalog.nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
@@ -147,15 +150,27 @@ public final class ChangeCollector {
           "a restore has replaced the database after the position of the replication slot");
     }
     for (String name : publicationNames) {
-      // A publication that was created later publishes nothing before that.
-      if (Publication.find(catalog, name).isEmpty()) {
-        context.catalogs().refreshCache();
-        if (Publication.find(context.catalogs().getCache().getCatalog(), name).isEmpty()) {
-          throw new MuroException(
-              SqlState.UNDEFINED_OBJECT, "publication \"%s\" does not exist".formatted(name));
-        }
+      if (Publication.find(catalog, name).isEmpty()
+          && (Publication.find(previous, name).isPresent() || !isCreatedLater(name, catalog))) {
+        throw new MuroException(
+            SqlState.UNDEFINED_OBJECT,
+            "publication \"%s\" does not exist at position %s"
+                .formatted(name, Lsns.format(Lsns.getEndLsn(versionTimestamp))));
       }
     }
     return new PublishedSchema(catalog, publicationNames);
+  }
+
+  /**
+   * Returns whether the publication {@code name} exists now, and cannot be one of {@code catalog}
+   * under a new name. It then has no earlier changes, so a subscriber can add it to a slot that
+   * lags.
+   */
+  private boolean isCreatedLater(String name, Catalog catalog) {
+    context.catalogs().refreshCache();
+    Catalog newest = context.catalogs().getCache().getCatalog();
+    return Stream.concat(
+            Stream.of(name), catalog.listObjects(Publication.class).stream().map(Publication::name))
+        .allMatch(each -> Publication.find(newest, each).isPresent());
   }
 }

@@ -11,7 +11,6 @@ import dev.muro.exec.exchange.Compression;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.ChangeScan;
 import dev.muro.storage.mvcc.KeyVersion;
-import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ChangeSource;
 import dev.muro.txn.api.ChangeView;
 import java.util.ArrayList;
@@ -81,9 +80,14 @@ final class HistoryReader {
     if (changedKeys != null && !request.includesUnchanged() && hasRoom()) {
       for (ChangeView.ChangedKey changed : changedKeys.listKeys(spans)) {
         if (!hasRoom()) {
-          remainingSpans.addAll(SpanSets.subtract(spans, List.of(new Span(Bytes.EMPTY, changed.key()))));
- return; }
- addHistory(view, changed.key(), changed.isNew() ? changed.firstTimestamp() : request.afterTimestamp());
+          remainingSpans.addAll(
+              SpanSets.subtract(spans, List.of(new Span(Bytes.EMPTY, changed.key()))));
+          return;
+        }
+        addHistory(
+            view,
+            changed.key(),
+            changed.isNew() ? changed.firstTimestamp() : request.afterTimestamp());
       }
       return;
     }
@@ -125,7 +129,8 @@ final class HistoryReader {
     Bytes initialValue = null;
     List<ValueHistory.Version> versions = new ArrayList<>(1);
     for (KeyVersion version :
-        KeyVersion.listVisibleVersions(view, key, lowestTimestamp, request.timestamp()).reversed()) {
+        KeyVersion.listVisibleVersions(view, key, lowestTimestamp, request.timestamp())
+            .reversed()) {
       if (version.timestamp() <= request.afterTimestamp()) {
         initialValue = version.value();
       } else {

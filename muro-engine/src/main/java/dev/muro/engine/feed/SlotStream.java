@@ -137,10 +137,12 @@ final class SlotStream implements ReplicationStream {
   /** Stores the position beside the rounds, and throws the failure of the previous attempt. */
   private void startConfirmationIfDue() {
     CompletableFuture<Void> previous = confirmation;
-    if (previous.isDone() && context.getNowNanos() - confirmationNanos >= CONFIRMATION_INTERVAL_NANOS) {
+    if (previous.isDone()
+        && context.getNowNanos() - confirmationNanos >= CONFIRMATION_INTERVAL_NANOS) {
       confirmationNanos = context.getNowNanos();
       confirmation =
-          CompletableFuture.runAsync(() -> slot.confirmTimestamp(confirmedTimestamp), context.executor());
+          CompletableFuture.runAsync(
+              () -> slot.confirmTimestamp(confirmedTimestamp), context.executor());
       Futures.await(previous);
     }
   }
@@ -215,7 +217,7 @@ final class SlotStream implements ReplicationStream {
     CancellationScope.runUncancellable(
         () -> {
           var _ = Futures.await(producer.handle((_, _) -> true));
- awaitConfirmation();
+          awaitConfirmation();
           try {
             slot.confirmTimestamp(confirmedTimestamp);
           } catch (MuroException e) {

@@ -1,27 +1,29 @@
 package dev.muro.sim.sql;
 
-import dev.muro.common.ClusterTopology;
-import dev.muro.types.CurrentRole;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import dev.muro.txn.api.KeyValue;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.muro.pgwire.engine.ReplicationStream;
-import dev.muro.common.Span;
-import dev.muro.txn.api.StagingLimits;
-import dev.muro.jobs.StallPolicy;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
-import java.time.ZoneOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Span;
+import dev.muro.jobs.StallPolicy;
+import dev.muro.pgwire.engine.ReplicationStream;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.StagingLimits;
+import dev.muro.types.CurrentRole;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
- * Checks the order and the completeness of a slot's stream under faults, and the ends of a slot. The
- * system properties {@code muro.sim.firstSeed} and {@code muro.sim.seedCount} select other seeds.
+ * Checks the order and the completeness of a slot's stream under faults, and the ends of a slot.
+ * The system properties {@code muro.sim.firstSeed} and {@code muro.sim.seedCount} select other
+ * seeds.
  */
 class FeedSimulationTest {
   private static final Duration SETTLING_TIME = Duration.ofSeconds(12);
@@ -31,7 +33,9 @@ class FeedSimulationTest {
         .limit(Long.getLong("muro.sim.seedCount", 2));
   }
 
-  /** Odd seeds split, merge and move groups at random. Even ones stage commits and spill changes. */
+  /**
+   * Odd seeds split, merge and move groups at random. Even ones stage commits and spill changes.
+   */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void streamHasEveryTransactionInOrderUnderFaults(long seed) {
@@ -73,14 +77,17 @@ class FeedSimulationTest {
 
   @Test
   void abandonedSlotIsLostOnceADiskHasNoSpareSpace() {
-    SqlCluster cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, 1));
+    SqlCluster cluster =
+        new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, 1));
     LedgerSubscriber subscriber = new LedgerSubscriber(cluster, 1 << 20);
     cluster.runStatement(0, "CREATE TABLE scratch AS SELECT 1 AS id");
     List<Span> droppedSpans = cluster.getFirstNode().getCatalog().getTable("scratch").listSpans();
     cluster.runStatement(0, "DROP TABLE scratch");
     cluster.getSimulation().getNodes().getLast().getDisk().setSpareBytes(-1);
     Supplier<List<KeyValue>> droppedRows =
-        () -> cluster.await(cluster.submitTask(0, node -> RewriteWorkload.readEntries(node, droppedSpans)));
+        () ->
+            cluster.await(
+                cluster.submitTask(0, node -> RewriteWorkload.readEntries(node, droppedSpans)));
     cluster.getSimulation().runFor(StallPolicy.MIN_RETENTION);
     assertThat(readStatus(cluster)).isEqualTo("reserved");
     assertThat(droppedRows.get()).hasSize(1);
@@ -94,10 +101,14 @@ class FeedSimulationTest {
 
   @Test
   void recoveryEndsAllSlots() {
-    SqlCluster cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, 1));
+    SqlCluster cluster =
+        new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, 1));
     var _ = new LedgerSubscriber(cluster, 1 << 20);
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
-    IntStream.of(0, 1).mapToObj(cluster::listSiteNodes).flatMap(List::stream).forEach(cluster::crashNode);
+    IntStream.of(0, 1)
+        .mapToObj(cluster::listSiteNodes)
+        .flatMap(List::stream)
+        .forEach(cluster::crashNode);
     var _ = new SqlRecovery(cluster).recoverCluster();
     assertThat(readStatus(cluster)).isEqualTo("lost");
     assertStreamFails(cluster, "recovery");

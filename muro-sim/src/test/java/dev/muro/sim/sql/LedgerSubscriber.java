@@ -1,26 +1,28 @@
 package dev.muro.sim.sql;
 
-import java.util.ArrayList;
-import dev.muro.engine.feed.ChangeCollector;
-import dev.muro.engine.feed.ChangeSink;
-import java.util.Collection;
-import java.util.Collections;
-import java.time.Duration;
-import dev.muro.common.Futures;
-import java.util.HashMap;
-import java.util.List;
-import dev.muro.types.Lsns;
-import java.util.Map;
-import dev.muro.common.MuroException;
-import dev.muro.engine.feed.Relation;
-import dev.muro.types.SlotAccess;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.engine.feed.ChangeCollector;
+import dev.muro.engine.feed.ChangeSink;
+import dev.muro.engine.feed.Relation;
+import dev.muro.types.Lsns;
+import dev.muro.types.SlotAccess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /**
- * Keeps a copy of the tables of a {@link LedgerWorkload} from a slot, which it reads at random nodes.
- * Every change must fit the copy, and the balances must equal their transfers after every commit.
+ * Keeps a copy of the tables of a {@link LedgerWorkload} from a slot, which it reads at random
+ * nodes. Every change must fit the copy, and the balances must equal their transfers after every
+ * commit.
  */
 final class LedgerSubscriber implements ChangeSink {
   private static final String SLOT_NAME = "ledger";
@@ -80,7 +82,8 @@ final class LedgerSubscriber implements ChangeSink {
   }
 
   private long runRounds(SqlNode node, int roundCount) {
-    ChangeCollector collector = node.getFeed().createCollector(List.of("p"), timestamp, sorterBytes);
+    ChangeCollector collector =
+        node.getFeed().createCollector(List.of("p"), timestamp, sorterBytes);
     for (int round = 0; round < roundCount; round++) {
       var _ = collector.collectRound(this);
       timestamp = collector.getTimestamp();
@@ -131,8 +134,11 @@ final class LedgerSubscriber implements ChangeSink {
 
   @Override
   public void changeRow(Relation relation, Object[] oldRow, Object[] newRow) {
-    Change change = new Change(relation.name(), toValues(relation, oldRow), toValues(relation, newRow));
-    assertThat(change.newRow()).as("an update of %s", relation.name()).isNotEqualTo(change.oldRow());
+    Change change =
+        new Change(relation.name(), toValues(relation, oldRow), toValues(relation, newRow));
+    assertThat(change.newRow())
+        .as("an update of %s", relation.name())
+        .isNotEqualTo(change.oldRow());
     openChanges.add(change);
   }
 
@@ -150,7 +156,8 @@ final class LedgerSubscriber implements ChangeSink {
   public void commitTransaction() {
     assertThat(openChanges).isNotEmpty();
     for (Change change : openChanges) {
-      SortedMap<Long, List<Object>> rows = tables.computeIfAbsent(change.table(), _ -> new TreeMap<>());
+      SortedMap<Long, List<Object>> rows =
+          tables.computeIfAbsent(change.table(), _ -> new TreeMap<>());
       Long id = (Long) (change.newRow() == null ? change.oldRow() : change.newRow()).getFirst();
       assertThat(change.newRow() == null ? rows.remove(id) : rows.put(id, change.newRow()))
           .as("the row before %s at %d", change, openTimestamp)

@@ -1,7 +1,5 @@
 package dev.muro.sim.sql;
 
-import dev.muro.engine.feed.FeedService;
-
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -14,6 +12,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.SqlEngine;
+import dev.muro.engine.feed.FeedService;
 import dev.muro.engine.slice.LayoutPolicy;
 import dev.muro.engine.slice.SliceLimits;
 import dev.muro.engine.slice.SliceMaintainer;

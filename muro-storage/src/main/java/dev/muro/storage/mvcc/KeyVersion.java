@@ -29,8 +29,8 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
   }
 
   /**
-   * Returns the versions of {@code key} that a read at some timestamp from {@code lowestTimestamp} to
-   * {@code highestTimestamp} sees, newest first.
+   * Returns the versions of {@code key} that a read at some timestamp from {@code lowestTimestamp}
+   * to {@code highestTimestamp} sees, newest first.
    */
   public static List<KeyVersion> listVisibleVersions(
       StoreReader reader, Bytes key, long lowestTimestamp, long highestTimestamp) {
@@ -40,7 +40,13 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
       return versions;
     }
     long nextTimestamp =
-        addVersions(key, newest, VersionChain.getOldestTimestamp(newest), lowestTimestamp, highestTimestamp, versions);
+        addVersions(
+            key,
+            newest,
+            VersionChain.getOldestTimestamp(newest),
+            lowestTimestamp,
+            highestTimestamp,
+            versions);
     if (nextTimestamp >= lowestTimestamp && nextTimestamp > 0) {
       try (StoreIterator history =
           reader.openIterator(
@@ -84,13 +90,15 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
   }
 
   /**
-   * Adds the versions in {@code stored} that are visible from {@code lowestTimestamp} to {@code highestTimestamp}, and returns a timestamp
-   * just below them.
+   * Adds the versions in {@code stored} that are visible from {@code lowestTimestamp} to {@code
+   * highestTimestamp}, and returns a timestamp just below them.
    */
   private static long addVersions(
       Bytes key,
       Bytes stored,
-      long oldestTimestamp, long lowestTimestamp, long highestTimestamp,
+      long oldestTimestamp,
+      long lowestTimestamp,
+      long highestTimestamp,
       List<KeyVersion> versions) {
     long readTimestamp = highestTimestamp;
     while (readTimestamp >= Math.max(oldestTimestamp, lowestTimestamp)) {

@@ -1,8 +1,5 @@
 package dev.muro.txn.state;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -12,8 +9,9 @@ import dev.muro.txn.api.ChangeView;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeStream {
   private static final int CHUNK_BYTES = 16 << 10;
 
-  /** Encoded commits: each has its timestamp, the number of its keys, and each with whether it was absent. */
+  /**
+   * Encoded commits: each has its timestamp, the number of its keys, and each with whether it was
+   * absent.
+   */
   private record Chunk(Bytes commits, long lowestTimestamp, long highestTimestamp) {}
 
   private final ArrayDeque<Chunk> chunks = new ArrayDeque<>(0);
@@ -102,9 +103,13 @@ public final class ChangeStream {
         boolean isSelected = commitTimestamp > afterTimestamp && commitTimestamp <= timestamp;
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
           Bytes key = reader.readBytes();
- boolean isNew = reader.readBoolean();
+          boolean isNew = reader.readBoolean();
           if (isSelected && SpanSets.findContaining(spans, key) != null) {
-            keys.merge(key, new ChangeView.ChangedKey(key, commitTimestamp, isNew), (earlier, later) -> later.firstTimestamp() < earlier.firstTimestamp() ? later : earlier);
+            keys.merge(
+                key,
+                new ChangeView.ChangedKey(key, commitTimestamp, isNew),
+                (earlier, later) ->
+                    later.firstTimestamp() < earlier.firstTimestamp() ? later : earlier);
           }
         }
       }

@@ -1,17 +1,18 @@
 package dev.muro.txn.state;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.txn.api.ChangeView;
+import dev.muro.txn.protocol.Write;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import dev.muro.common.Span;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
 import java.util.TreeMap;
-import dev.muro.txn.protocol.Write;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 
 class ChangeStreamTest {
   private static final long MAX_BYTES = 64 << 10;
@@ -35,7 +36,8 @@ class ChangeStreamTest {
     int missCount = 0;
     int queryCount = 0;
     for (int step = 1; step <= 20_000; step++) {
-      commits.add(new Commit(step + random.nextInt(200), Bytes.ofUtf8("key " + random.nextInt(900))));
+      commits.add(
+          new Commit(step + random.nextInt(200), Bytes.ofUtf8("key " + random.nextInt(900))));
       recordCommit(commits.getLast());
       if (step % 100 != 0) {
         continue;
@@ -44,7 +46,9 @@ class ChangeStreamTest {
       long last = after + random.nextInt(500);
       Map<Bytes, Long> expected = new TreeMap<>();
       commits.stream()
-          .filter(each -> each.timestamp() > after && each.timestamp() <= last && span.contains(each.key()))
+          .filter(
+              each ->
+                  each.timestamp() > after && each.timestamp() <= last && span.contains(each.key()))
           .forEach(each -> expected.merge(each.key(), each.timestamp(), Math::min));
       ChangeView.ChangedKeys keys = stream.findKeys(after, last);
       queryCount++;
