@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.exec.modify.UpsertProgram;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -54,7 +55,8 @@ public final class StatementPlan {
   private final @Nullable RowModifier modifier;
   private final @Nullable DeferredUpdate deferredUpdate;
   private final @Nullable WriteProgram writeProgram;
-  private final @Nullable StepPlans steps;
+  private final @Nullable UpsertProgram upsertProgram;
+ private final @Nullable StepPlans steps;
   private final FunctionEffects effects;
   private final Output output;
   private final QueryOutput queryOutput;
@@ -101,6 +103,7 @@ public final class StatementPlan {
         PlanCompiler.compileStatement(
             physical.root(), modifier == null ? null : modifier.getSequenceDemand());
     this.modifier = modifier;
+    this.upsertProgram = modifier != null && steps == null && output == Output.ROWS ? UpsertProgram.compile(modifier, physical.root(), effects) : null;
     this.writeProgram =
         modifier != null && steps == null && output == Output.ROWS
             ? WriteProgram.compile(modifier, physical.root(), deferredUpdate, effects)
@@ -281,6 +284,10 @@ public final class StatementPlan {
 
   @Nullable DeferredUpdate getDeferredUpdate() {
     return deferredUpdate;
+  }
+
+  public @Nullable UpsertProgram getUpsertProgram() {
+    return upsertProgram;
   }
 
   @Nullable WriteProgram getWriteProgram() {

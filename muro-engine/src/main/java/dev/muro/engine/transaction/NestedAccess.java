@@ -1,5 +1,11 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.common.MuroException;
+import dev.muro.table.write.UpsertLocker;
+import dev.muro.exec.modify.UpsertProgram;
+import java.util.function.Supplier;
+import java.util.List;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.StorageKeys;
@@ -138,6 +144,23 @@ record NestedAccess(
           before, access.applyChange(storedBinder, changes).orElse(0));
     } catch (RewriteInProgressException e) {
       throw SchemaChangeExecutor.awaitRewrite(owner, e, null);
+    }
+  }
+
+  /** Locks the rows of {@code executions} of {@code statement}, if that is an upsert of one row. */
+  void lockUpserts(CompiledStatement statement, List<EvaluationContext> executions) {
+    StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
+    UpsertProgram program = plan.getUpsertProgram();
+    
+    if (program == null) {
+      return;
+    }
+    transaction.setReadOptions(transaction.getReadOptions().withReadAhead(true));
+    try { program.lockRows(
+            new UpsertLocker(plan.getCatalog(), transaction, owner.services.hints(), owner.createEvaluation(context)),
+            executions,
+            /* checksNewRows= */ !owner.options.mayDeferChecks()); } catch (MuroException e) { throw owner.translateError(e); } finally {
+      transaction.setReadOptions(transaction.getReadOptions().withReadAhead(false));
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.engine.transaction;
 
+import java.util.List;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -230,6 +232,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
                             deferChecks || deferredWrites != null,
                             createEvaluation(context),
                             context.getCancellation()::throwIfCancelled));
+  }
+
+  @Override
+  public void lockAhead(PreparedStatement prepared, StatementContext context, List<EvaluationContext> executions) {
+    resumeStatement().lockUpserts(bindStatement(prepared), executions);
   }
 
   @Override

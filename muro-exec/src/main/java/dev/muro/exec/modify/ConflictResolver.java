@@ -146,7 +146,7 @@ final class ConflictResolver {
     }
   }
 
-  private boolean isUpdate() {
+  boolean isUpdate() {
     return assignedValues.getWidth() > 0;
   }
 }

@@ -249,6 +249,10 @@ public final class RowModifier {
         && !hasTriggeredActions();
   }
 
+  @Nullable ConflictResolver getConflictResolver() {
+    return conflicts;
+  }
+
   public boolean resolvesConflicts() {
     return conflicts != null;
   }

@@ -43,17 +43,8 @@ public sealed interface WriteProgram {
       return null;
     }
 
-    List<List<Expression>> stages = new ArrayList<>();
-    PlanNode input = source;
-    while (input instanceof PlanNode.Project projection) {
-      stages.addFirst(projection.expressions());
-      input = projection.input();
-    }
-    if (!(input instanceof PlanNode.ValueRows values) || values.rows().size() != 1) {
-      return null;
-    }
-    stages.addFirst(values.rows().getFirst());
-    return new RowInsertion(modifier.getTable(), stages.stream().map(RowProjector::new).toList());
+    ValuesRow values = ValuesRow.compile(source);
+    return values == null ? null : new RowInsertion(modifier.getTable(), values);
   }
 
   /**
@@ -69,20 +60,11 @@ public sealed interface WriteProgram {
     }
   }
 
-  /**
-   * An insertion of the row that {@code projections} compute, each from the result of the previous
-   * one.
-   */
-  record RowInsertion(TableDescriptor table, List<RowProjector> projections)
-      implements WriteProgram {
+  /** An insertion of the row that {@code values} computes. */
+  record RowInsertion(TableDescriptor table, ValuesRow values) implements WriteProgram {
     @Override
     public OptionalInt tryWriteRow(WritePipeline pipeline, EvaluationContext evaluation) {
-      @Nullable Object[] row = Rows.EMPTY;
-      for (RowProjector projection : projections) {
-        row = projection.project(row, evaluation);
-      }
-
-      @Nullable Object[] storedRow = Arrays.copyOf(row, table.columns().size() + 1);
+      @Nullable Object[] storedRow = values.computeRow(table, evaluation);
       pipeline
           .openWriter(WriteStrategy.Shape.INSERTION)
           .insertRows(table, Collections.singletonList(storedRow));

@@ -1,5 +1,7 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.types.EvaluationContext;
+import java.util.function.Supplier;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -33,6 +35,12 @@ public interface EngineTransaction {
       SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
     return Optional.empty();
   }
+
+  /**
+   * Locks the rows of further {@code executions} of {@code statement}, an upsert that has just run
+   * with {@code context}. The transaction has no savepoint.
+   */
+  default void lockAhead(PreparedStatement statement, StatementContext context, List<EvaluationContext> executions) {}
 
   /** Returns the roles with this transaction's changes, or empty if it has changed no schema. */
   default Optional<AccessControl> findOwnAccessControl() {

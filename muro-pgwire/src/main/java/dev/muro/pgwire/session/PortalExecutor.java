@@ -45,6 +45,7 @@ final class PortalExecutor {
   private final MessageWriter writer;
   private final Batch batch;
   private final SessionObjects objects;
+ private final UpsertLookahead upserts;
   private final TransactionController transactions;
   private final ClientNotifier notifier;
   private final SessionCommands commands;
@@ -68,6 +69,7 @@ final class PortalExecutor {
     this.writer = writer;
     this.batch = batch;
     this.objects = objects;
+ this.upserts = new UpsertLookahead(batch, objects);
     this.transactions = transactions;
     this.history = new ClientHistory(transactions, batch);
     this.notifier = new ClientNotifier(writer, transactions);
@@ -410,7 +412,10 @@ final class PortalExecutor {
             "COPY " + sendCopy(copy.options(), prepared.getResultColumns().orElseThrow(), rows));
       }
     }
-    return transaction.execute(prepared, context);
+    StatementResult result = transaction.execute(prepared, context);
+    if (portal.getResultColumns().isEmpty() && transactions.getState().savepoint() == null) { upserts.lockAhead(transaction, portal.getStatement(), prepared, context);
+    }
+    return result;
   }
 
   private StatementContext createStatementContext(

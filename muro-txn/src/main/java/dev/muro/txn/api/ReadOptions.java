@@ -14,24 +14,29 @@ package dev.muro.txn.api;
  *     prepares; the commit then succeeds only if they do. The caller must show nothing before that,
  *     and replay after 40001. After such a read, {@link KvTransaction#confirmReads} and a commit
  *     without writes fail with {@link ConditionFailedException}. It cannot be turned off again
+ * @param readsAhead whether the reads are for later statements, whose equal reads then send nothing. No savepoint may precede them, since its undo releases their locks
  */
 public record ReadOptions(
-    ReadPolicy policy, boolean allowsLeases, boolean checksOnly, boolean speculates) {
-  public static final ReadOptions DEFAULT = new ReadOptions(ReadPolicy.LOCK, false, false, false);
+    ReadPolicy policy, boolean allowsLeases, boolean checksOnly, boolean speculates, boolean readsAhead) {
+  public static final ReadOptions DEFAULT = new ReadOptions(ReadPolicy.LOCK, false, false, false, false);
 
   public ReadOptions withPolicy(ReadPolicy newPolicy) {
-    return new ReadOptions(newPolicy, allowsLeases, checksOnly, speculates);
+    return new ReadOptions(newPolicy, allowsLeases, checksOnly, speculates, readsAhead);
   }
 
   public ReadOptions withLeases(boolean isAllowed) {
-    return new ReadOptions(policy, isAllowed, checksOnly, speculates);
+    return new ReadOptions(policy, isAllowed, checksOnly, speculates, readsAhead);
   }
 
   public ReadOptions withChecksOnly(boolean isEnabled) {
-    return new ReadOptions(policy, allowsLeases, isEnabled, speculates);
+    return new ReadOptions(policy, allowsLeases, isEnabled, speculates, readsAhead);
   }
 
   public ReadOptions withSpeculation() {
-    return new ReadOptions(policy, allowsLeases, checksOnly, true);
+    return new ReadOptions(policy, allowsLeases, checksOnly, true, readsAhead);
+  }
+
+  public ReadOptions withReadAhead(boolean isEnabled) {
+    return new ReadOptions(policy, allowsLeases, checksOnly, speculates, isEnabled);
   }
 }

@@ -44,7 +44,8 @@ final class LockingSession {
 
   private final GatewayContext gateway;
   private final EarlyReads earlyReads;
-  private final LockOwner owner;
+  private final AheadReads aheadReads = new AheadReads();
+ private final LockOwner owner;
   private final ExplicitLockSet explicitLocks;
   private final DeadlockDetector deadlocks;
   private final ReadSet readSet;
@@ -101,6 +102,11 @@ final class LockingSession {
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
     return read(new ReadRound(requests, exclusive, ReadMode.DEFAULT));
+  }
+
+  /** As {@link #read(ReadRound)}, but an earlier statement may have read it ahead. */
+  CompletableFuture<List<ReadResult>> readForStatement(ReadRound round) {
+    return aheadReads.read(this, round);
   }
 
   CompletableFuture<List<ReadResult>> read(ReadRound round) {
@@ -314,6 +320,7 @@ final class LockingSession {
 
   /** Releases the locks unless some are explicit. Returns whether another waits for those. */
   CompletableFuture<Boolean> yieldLocks() {
+    aheadReads.clear();
     if (explicitLocks.isEmpty()) {
       owner.releaseLocks();
     }
@@ -351,6 +358,7 @@ final class LockingSession {
   }
 
   void discardReads(int retainedCount) {
+    aheadReads.clear();
     interruptReads();
     // A later statement can reuse the results of early reads.
     if (!options.speculates() && !hasEnded()) {

@@ -576,8 +576,7 @@ final class Transaction implements KvTransaction {
     }
     return submitRead(
         () ->
-            session
-                .read(read.withRequests(remote))
+            session.readForStatement(read.withRequests(remote))
                 .thenApply(
                     results -> {
                       buffer.getValueSizes().recordResults(results);
