@@ -84,6 +84,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keeping audits on cached column blocks](audits-on-cached-blocks.md)
 - [Exact values of a hot row](chained-prepares.md)
 - [Changes for consumers: a stream of keys, and rounds of timestamps](change-stream.md)
+- [Following PostgreSQL](subscriptions.md)
+- [One change stream per group: a design](change-stream.md)
 - [Column blocks and vectorized operators](column-blocks.md)
 - [Commit protocol: validated locks, attempts that are never resent](commit-protocol.md)
 - [Deltas and escrow](deltas-and-escrow.md)

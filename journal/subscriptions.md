@@ -19,6 +19,9 @@ and its batches of upserts reached 20 rows a second at another site than the lea
 
 A missing row stops the subscription, where PostgreSQL only logs it. The exception is a table with a cascading foreign key, applied row by row: the local action has already made the change that the source sends next.
 
+**My mistake, which a tester found:** I ignored changes of tables that were not in the subscription's list, and identified tables by name. Next month's partition, or a rename there and back, then lost rows while the state was `following`.
+Now a table has its source's OID, an unknown one stops the subscription, and so does a slot that begins after the checkpoint.
+
 ## Measured
 
 Three sites of one node, PostgreSQL 15 and pgbench at scale 20 with foreign keys, all on eight cores of a machine with a load average above 50. One run each.

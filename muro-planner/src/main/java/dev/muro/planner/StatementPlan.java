@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.exec.modify.UpsertProgram;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -12,6 +11,7 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.modify.UpsertProgram;
 import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
@@ -56,7 +56,7 @@ public final class StatementPlan {
   private final @Nullable DeferredUpdate deferredUpdate;
   private final @Nullable WriteProgram writeProgram;
   private final @Nullable UpsertProgram upsertProgram;
- private final @Nullable StepPlans steps;
+  private final @Nullable StepPlans steps;
   private final FunctionEffects effects;
   private final Output output;
   private final QueryOutput queryOutput;
@@ -103,7 +103,10 @@ public final class StatementPlan {
         PlanCompiler.compileStatement(
             physical.root(), modifier == null ? null : modifier.getSequenceDemand());
     this.modifier = modifier;
-    this.upsertProgram = modifier != null && steps == null && output == Output.ROWS ? UpsertProgram.compile(modifier, physical.root(), effects) : null;
+    this.upsertProgram =
+        modifier != null && steps == null && output == Output.ROWS
+            ? UpsertProgram.compile(modifier, physical.root(), effects)
+            : null;
     this.writeProgram =
         modifier != null && steps == null && output == Output.ROWS
             ? WriteProgram.compile(modifier, physical.root(), deferredUpdate, effects)

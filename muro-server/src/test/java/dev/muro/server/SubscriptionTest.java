@@ -4,6 +4,7 @@ import static dev.muro.server.Subscriptions.assertEqualTables;
 import static dev.muro.server.Subscriptions.formatCreation;
 import static dev.muro.server.Subscriptions.readValue;
 import static dev.muro.server.Subscriptions.runSql;
+import static dev.muro.server.Subscriptions.waitUntil;
 import static dev.muro.server.Subscriptions.waitUntilApplied;
 import static dev.muro.server.Subscriptions.waitUntilStopped;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -197,6 +198,44 @@ class SubscriptionTest extends RoundTripTestBase {
     waitUntilApplied(postgres, muro, "refreshed");
     assertEqualTables(postgres, muro, "parents", "children", "used");
     dropSubscription("refreshed");
+  }
+
+  @Test
+  void noChangeOfTheSourcesTablesOrSlotSkipsARow() {
+    createSchema("changed", "CREATE TABLE t (id int PRIMARY KEY)");
+    runSql(muro, "ALTER TABLE t ADD own int");
+    subscribe("changed");
+    runSql(
+        postgres,
+        "ALTER TABLE t RENAME TO u",
+        "INSERT INTO u VALUES (1)",
+        "ALTER TABLE u RENAME TO t");
+    waitUntilApplied(postgres, muro, "changed");
+    runSql(muro, "UPDATE t SET own = 1");
+    runSql(postgres, "DELETE FROM t; INSERT INTO t VALUES (1)", "CREATE TABLE n AS SELECT 2 id");
+    assertThat(waitUntilStopped(muro, "changed")).contains("the new table changed.n");
+    assertThat(readValue(muro, "SELECT t::text FROM t")).isEqualTo("(1,)");
+
+    runSql(postgres, "INSERT INTO t VALUES (3)", "DROP TABLE t; ALTER TABLE n RENAME TO t");
+    runSql(
+        muro,
+        "ALTER SUBSCRIPTION changed REFRESH PUBLICATION",
+        "TRUNCATE t",
+        "ALTER SUBSCRIPTION changed ENABLE");
+    waitUntilApplied(postgres, muro, "changed");
+    assertThat(readValue(muro, "SELECT string_agg(t::text, '') FROM t")).isEqualTo("(2,)");
+
+    runSql(muro, "ALTER SUBSCRIPTION changed DISABLE");
+    waitUntil(
+        muro,
+        () -> !postgres.runRequest("SELECT pg_drop_replication_slot('changed')").contains("error"));
+    runSql(
+        postgres,
+        "INSERT INTO t VALUES (4)",
+        "SELECT pg_create_logical_replication_slot('changed', 'pgoutput')");
+    runSql(muro, "ALTER SUBSCRIPTION changed ENABLE");
+    assertThat(waitUntilStopped(muro, "changed")).contains("changes may be missing");
+    dropSubscription("changed");
   }
 
   @Test

@@ -38,7 +38,8 @@ class UpsertBatchTest extends RoundTripTestBase {
       for (long step = 0; step < 60; step++) {
         assertThat(runTransaction(actual, new Random(seed * 1000 + step)))
             .isEqualTo(runTransaction(expected, new Random(seed * 1000 + step)));
-        assertThat(muro.readRows("TABLE accounts ORDER BY id")).isEqualTo(postgres.readRows("TABLE accounts ORDER BY id"));
+        assertThat(muro.readRows("TABLE accounts ORDER BY id"))
+            .isEqualTo(postgres.readRows("TABLE accounts ORDER BY id"));
       }
     }
   }
@@ -61,7 +62,8 @@ class UpsertBatchTest extends RoundTripTestBase {
         }
         outcome.append(Arrays.toString(upsert.executeBatch()));
         if (isBlock) {
-          TestCluster.executeSql(connection, OTHER_STATEMENTS.get(random.nextInt(OTHER_STATEMENTS.size())));
+          TestCluster.executeSql(
+              connection, OTHER_STATEMENTS.get(random.nextInt(OTHER_STATEMENTS.size())));
         }
       }
     } catch (SQLException e) {

@@ -12,7 +12,9 @@ import java.util.List;
 record BatchApplier(SubscriptionContext context, JobContext job, TargetSession session) {
   /** Applies {@code batch}. After a conflict, exactly the transactions before it are applied. */
   void applyBatch(ChangeBatch batch) {
-    applyTransactions(batch, batch.getTransactions());
+    if (!batch.getTransactions().isEmpty()) {
+      applyTransactions(batch, batch.getTransactions());
+    }
   }
 
   private void applyTransactions(ChangeBatch batch, List<ChangeBatch.Transaction> transactions) {

@@ -34,7 +34,8 @@ final class ChangeFollower {
   private final JobContext job;
   private final Subscription subscription;
   private final BatchApplier applier;
-  private final Set<Subscription.TableName> followedTables;
+  private final Map<Integer, Subscription.Table> tablesByOid = new HashMap<>();
+  private final Set<Integer> copiedOids;
   private final Map<Integer, SourceChange.Relation> relationsByOid = new HashMap<>();
   private final PGReplicationStream stream;
   private final SourceConnection probes;
@@ -64,16 +65,19 @@ final class ChangeFollower {
     subscription = Subscription.of(job.getJob());
     applier = new BatchApplier(context, job, new TargetSession(context, job.getJob()));
     SubscriptionProgress progress = SubscriptionProgress.of(job.getJob());
-    followedTables =
+    subscription.tables().forEach(table -> tablesByOid.put(table.sourceOid(), table));
+    copiedOids =
         subscription.tables().stream()
             .filter(progress::isCopied)
-            .map(Subscription.Table::name)
+            .map(Subscription.Table::sourceOid)
             .collect(Collectors.toSet());
     receivedLsn = progress.lsn();
     lastProbeNanos = getNowNanos() - PROBE_INTERVAL.toNanos();
-    stream =
-        source.openStream(
-            requireNonNull(subscription.slotName()), subscription.publications(), receivedLsn);
+    String slotName = requireNonNull(subscription.slotName());
+    if (receivedLsn != 0) {
+      source.checkSlotPosition(slotName, receivedLsn);
+    }
+    stream = source.openStream(slotName, subscription.publications(), receivedLsn);
   }
 
   /** Applies exactly the commits before {@code endLsn}. */
@@ -82,9 +86,7 @@ final class ChangeFollower {
     while (receivedLsn < endLsn) {
       try (ChangeBatch batch = new ChangeBatch(engine.createRowStore())) {
         receiveBatch(batch, endLsn);
-        if (!batch.getTransactions().isEmpty()) {
-          applier.applyBatch(batch);
-        }
+        applier.applyBatch(batch);
       }
       probeSource();
       // The source may discard only what a restart would not request again.
@@ -127,7 +129,7 @@ final class ChangeFollower {
   }
 
   private void addMessage(ByteBuffer message, ChangeBatch batch, long endLsn) {
-    boolean isSkipped = commitLsn == subscription.skippedLsn();
+
     switch (message.get(0)) {
       case 'B' -> {
         commitLsn = PgoutputDecoder.decodeCommitLsn(message);
@@ -141,21 +143,27 @@ final class ChangeFollower {
         receivedLsn = Math.max(receivedLsn, commit.endLsn());
         commitLsn = 0;
       }
-      case 'R' ->
-          relationsByOid.put(
-              PgoutputDecoder.decodeRelationOid(message), PgoutputDecoder.decodeRelation(message));
+      case 'R' -> {
+        int oid = PgoutputDecoder.decodeRelationOid(message);
+        SourceChange.Relation sent = PgoutputDecoder.decodeRelation(message);
+        Subscription.Table table = tablesByOid.get(oid);
+        relationsByOid.put(oid, table == null ? sent : sent.withName(table.name()));
+      }
       case 'I', 'U', 'D' -> {
-        SourceChange.Relation relation = getRelation(PgoutputDecoder.decodeRelationOid(message));
-        if (!isSkipped && followedTables.contains(relation.name())) {
-          batch.addRowChange(message, relation);
+        int oid = PgoutputDecoder.decodeRelationOid(message);
+        if (selectRelation(oid, batch)) {
+          batch.addRowChange(message, getRelation(oid));
         }
       }
       case 'T' -> {
-        SourceChange.Truncation sent = PgoutputDecoder.decodeTruncation(message, this::getRelation);
         List<Subscription.TableName> tables =
-            sent.tables().stream().filter(followedTables::contains).toList();
-        if (!isSkipped && !tables.isEmpty()) {
-          batch.addTruncation(new SourceChange.Truncation(tables, sent.restartsIdentity()));
+            PgoutputDecoder.decodeTruncatedOids(message).stream()
+                .filter(oid -> selectRelation(oid, batch))
+                .map(oid -> getRelation(oid).name())
+                .toList();
+        if (!tables.isEmpty()) {
+          batch.addTruncation(
+              new SourceChange.Truncation(tables, PgoutputDecoder.restartsIdentity(message)));
         }
       }
       // The name of a type, and the origin of a transaction
@@ -165,6 +173,24 @@ final class ChangeFollower {
               SqlState.PROTOCOL_VIOLATION,
               "the source has sent the unknown message type " + message.get(0));
     }
+  }
+
+  /**
+   * Returns whether the current transaction's changes of a relation are applied. For one that was
+   * published after the last refresh, it applies {@code batch} and fails with 42P01.
+   */
+  private boolean selectRelation(int oid, ChangeBatch batch) {
+    if (commitLsn == subscription.skippedLsn()) {
+      return false;
+    }
+    if (tablesByOid.containsKey(oid) || commitLsn < subscription.listedAtLsn()) {
+      return copiedOids.contains(oid);
+    }
+    applier.applyBatch(batch);
+    throw new MuroException(
+        SqlState.UNDEFINED_TABLE,
+        "the source's transaction with LSN %s changes the new table %s; create it, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION"
+            .formatted(SourceConnection.formatLsn(commitLsn), getRelation(oid).name()));
   }
 
   private SourceChange.Relation getRelation(int oid) {

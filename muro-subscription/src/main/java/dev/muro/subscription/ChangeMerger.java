@@ -32,6 +32,7 @@ final class ChangeMerger {
     final SourceChange.Relation relation;
     final TableStatements statements;
     final boolean hasTriggers;
+    final boolean hasOwnColumns;
 
     /** By key, the change from the stored row to the newest one. */
     final Map<List<@Nullable String>, SourceChange.RowChange> netChanges = new LinkedHashMap<>();
@@ -43,6 +44,9 @@ final class ChangeMerger {
       this.relation = relation;
       statements = new TableStatements(session, target, relation, keepsOrder);
       hasTriggers = target.hasTriggers(session.getSettings());
+      hasOwnColumns =
+          target.table().columns().stream().filter(column -> !column.hidden()).count()
+              > relation.columnNames().size();
     }
 
     void insertRows() {
@@ -106,8 +110,13 @@ final class ChangeMerger {
       return;
     }
     SourceChange.RowChange earlier = table.netChanges.get(key);
-    // An insertion of a present row, or a change of an absent one, must meet its own error.
-    if (table.hasTriggers || (earlier != null && (earlier.after() == null) != (before == null))) {
+    // An insertion of a present row, or a change of an absent one, must meet its own error. One
+    // after a deletion gives the target's own columns their defaults.
+    if (table.hasTriggers
+        || (earlier != null
+            && (before == null
+                ? earlier.after() != null || table.hasOwnColumns
+                : earlier.after() == null))) {
       executeChanges();
     }
     if (keyColumns.isEmpty()) {

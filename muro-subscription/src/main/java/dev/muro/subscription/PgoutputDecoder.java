@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +53,14 @@ final class PgoutputDecoder {
     return new SourceChange.Relation(name, columnNames, identityColumns, hasFullIdentity);
   }
 
-  static SourceChange.Truncation decodeTruncation(
-      ByteBuffer message, Function<Integer, SourceChange.Relation> relations) {
-    return new SourceChange.Truncation(
-        IntStream.range(0, message.getInt(1))
-            .mapToObj(index -> relations.apply(message.getInt(6 + index * Integer.BYTES)).name())
-            .toList(),
-        (message.get(5) & RESTART_IDENTITY_FLAG) != 0);
+  static List<Integer> decodeTruncatedOids(ByteBuffer truncation) {
+    return IntStream.range(0, truncation.getInt(1))
+        .mapToObj(index -> truncation.getInt(6 + index * Integer.BYTES))
+        .toList();
+  }
+
+  static boolean restartsIdentity(ByteBuffer truncation) {
+    return (truncation.get(5) & RESTART_IDENTITY_FLAG) != 0;
   }
 
   static SourceChange.RowChange decodeRowChange(

@@ -18,7 +18,11 @@ sealed interface SourceChange {
       Subscription.TableName name,
       List<String> columnNames,
       List<Integer> identityColumns,
-      boolean hasFullIdentity) {}
+      boolean hasFullIdentity) {
+    Relation withName(Subscription.TableName newName) {
+      return new Relation(newName, columnNames, identityColumns, hasFullIdentity);
+    }
+  }
 
   /**
    * The text of a row's values, by column index.

@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -44,6 +45,12 @@ final class SourceConnection implements AutoCloseable {
           + " SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0;"
           + " SET standard_conforming_strings = on";
 
+  private static final String PUBLISHED_TABLES =
+      """
+      pg_catalog.pg_publication_tables p JOIN pg_catalog.pg_namespace n ON n.nspname = p.schemaname
+      JOIN pg_catalog.pg_class c ON c.relnamespace = n.oid AND c.relname = p.tablename
+      """;
+
   private final Connection connection;
 
   /** A call of the driver. */
@@ -51,6 +58,9 @@ final class SourceConnection implements AutoCloseable {
   interface Call<T extends @Nullable Object> {
     T run() throws SQLException;
   }
+
+  /** The tables that were published at a moment after {@code lsn}. */
+  record PublishedTables(long lsn, Map<Integer, Subscription.TableName> namesByOid) {}
 
   /** The query for the published rows of a table, and the names of its columns. */
   record PublishedRows(List<String> columnNames, String query) {}
@@ -153,7 +163,8 @@ final class SourceConnection implements AutoCloseable {
   }
 
   /** Returns the tables of {@code publications}, or fails with 42704 if one of these is absent. */
-  List<Subscription.TableName> listTables(List<String> publications) {
+  PublishedTables listTables(List<String> publications) {
+    long lsn = fetchCurrentLsn();
     List<String> absentNames = new ArrayList<>(publications);
     runCommand("SELECT pubname FROM pg_catalog.pg_publication")
         .forEach(row -> absentNames.remove(row.getFirst()));
@@ -162,33 +173,51 @@ final class SourceConnection implements AutoCloseable {
           SqlState.UNDEFINED_OBJECT,
           "publication \"" + absentNames.getFirst() + "\" does not exist at the source");
     }
-    return runCommand(
-            "SELECT DISTINCT schemaname, tablename FROM pg_catalog.pg_publication_tables WHERE pubname IN (%s) ORDER BY 1, 2"
-                .formatted(quoteLiterals(publications)))
-        .stream()
-        .map(
-            row ->
-                new Subscription.TableName(requireNonNull(row.get(0)), requireNonNull(row.get(1))))
-        .toList();
+    Map<Integer, Subscription.TableName> namesByOid = new LinkedHashMap<>();
+    for (List<@Nullable String> row :
+        runCommand(
+            "SELECT c.oid, n.nspname, c.relname FROM %s WHERE p.pubname IN (%s) ORDER BY 2, 3"
+                .formatted(PUBLISHED_TABLES, quoteLiterals(publications)))) {
+      namesByOid.put(
+          Integer.parseUnsignedInt(requireNonNull(row.getFirst())),
+          new Subscription.TableName(requireNonNull(row.get(1)), requireNonNull(row.get(2))));
+    }
+    return new PublishedTables(lsn, namesByOid);
   }
 
-  /** Describes what {@code publications} send of {@code table}, or fails with 42P01 if nothing. */
-  PublishedRows describeRows(Subscription.TableName table, List<String> publications) {
+  /** Fails with 55000 if the slot has discarded commits from {@code lsn} on. */
+  void checkSlotPosition(String slotName, long lsn) {
+    for (List<@Nullable String> row :
+        runCommand(
+            "SELECT confirmed_flush_lsn FROM pg_catalog.pg_replication_slots WHERE slot_name = "
+                + quoteLiteral(slotName))) {
+      if (row.getFirst() != null && parseLsn(row.getFirst()) > lsn) {
+        throw new MuroException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "slot \"%s\" begins at %s, after the applied LSN %s, so changes may be missing; create the subscription again"
+                .formatted(slotName, row.getFirst(), formatLsn(lsn)));
+      }
+    }
+  }
+
+  /** Describes what {@code publications} send of {@code listed}, or fails with 42P01 if nothing. */
+  PublishedRows describeRows(Subscription.Table listed, List<String> publications) {
+    Subscription.TableName table = listed.name();
     boolean hasFilters = callSource(() -> connection.getMetaData().getDatabaseMajorVersion()) >= 15;
     List<List<@Nullable String>> columns =
         runCommand(
             """
-            SELECT a.attname, c.relkind = 'p', %s FROM pg_catalog.pg_publication_tables p
-            JOIN pg_catalog.pg_namespace n ON n.nspname = p.schemaname
-            JOIN pg_catalog.pg_class c ON c.relnamespace = n.oid AND c.relname = p.tablename
+            SELECT a.attname, c.relkind = 'p', %s FROM %s
             JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid
-            WHERE p.pubname IN (%s) AND p.schemaname = %s AND p.tablename = %s
+            WHERE p.pubname IN (%s) AND c.oid = %s AND p.schemaname = %s AND p.tablename = %s
               AND a.attnum > 0 AND NOT a.attisdropped AND a.attgenerated = '' AND %s
             ORDER BY a.attnum
             """
                 .formatted(
                     hasFilters ? "coalesce(p.rowfilter, 'true')" : "'true'",
+                    PUBLISHED_TABLES,
                     quoteLiterals(publications),
+                    Integer.toUnsignedString(listed.sourceOid()),
                     quoteLiteral(table.schema()),
                     quoteLiteral(table.name()),
                     hasFilters ? "a.attname = ANY (p.attnames)" : "true"));

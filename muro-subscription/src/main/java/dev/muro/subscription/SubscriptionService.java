@@ -94,6 +94,7 @@ public final class SubscriptionService {
             slotName,
             CurrentRole.getId(session.getEvaluationContext()),
             List.of(),
+            0,
             1,
             0);
     if (connects) {
@@ -219,7 +220,7 @@ public final class SubscriptionService {
     }
     List<String> publications = List.copyOf(names);
     boolean copiesData = options.getBoolean("copy_data", true);
-    List<Subscription.TableName> tables =
+    SourceConnection.PublishedTables tables =
         options.getBoolean("refresh", true)
             ? fetchTables(
                 job.name(), subscription.withSource(subscription.connection(), publications))
@@ -262,11 +263,11 @@ public final class SubscriptionService {
   }
 
   /** Returns the published tables, or fails with 42P01 if this cluster lacks one. */
-  private List<Subscription.TableName> fetchTables(String name, Subscription subscription) {
-    List<Subscription.TableName> tables =
+  private SourceConnection.PublishedTables fetchTables(String name, Subscription subscription) {
+    SourceConnection.PublishedTables tables =
         callSource(name, subscription, source -> source.listTables(subscription.publications()));
     Catalog catalog = context.fetchCatalog();
-    tables.forEach(table -> TargetTable.resolve(catalog, table));
+    tables.namesByOid().values().forEach(table -> TargetTable.resolve(catalog, table));
     return tables;
   }
 

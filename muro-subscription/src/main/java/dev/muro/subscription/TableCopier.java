@@ -68,7 +68,7 @@ final class TableCopier {
       try {
         copyTable(
             TargetTable.resolve(catalog, table.name()),
-            source.describeRows(table.name(), subscription.publications()));
+            source.describeRows(table, subscription.publications()));
       } catch (MuroException e) {
         throw SubscriptionJob.isTransient(e)
             ? e

@@ -138,7 +138,9 @@ final class TableStatements {
     List<List<@Nullable String>> parameters = transposeRows(before, listMatchedColumns());
     parameters.addAll(transposeRows(after, sentColumns));
     checkRowCount(
-        "update",
+        assignedColumns.size() < sentColumns.size()
+            ? "update without changing a GENERATED ALWAYS column"
+            : "update",
         before,
         session.executeStatement(
             assignedColumns.isEmpty()

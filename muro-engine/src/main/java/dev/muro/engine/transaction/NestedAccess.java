@@ -1,24 +1,23 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.engine.statement.CompiledStatement;
-import dev.muro.common.MuroException;
-import dev.muro.table.write.UpsertLocker;
-import dev.muro.exec.modify.UpsertProgram;
-import java.util.function.Supplier;
-import java.util.List;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.modify.UpsertProgram;
 import dev.muro.exec.routine.SchemaChangeHost;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.planner.StatementPlan;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.table.write.UpsertLocker;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 
@@ -151,15 +150,23 @@ record NestedAccess(
   void lockUpserts(CompiledStatement statement, List<EvaluationContext> executions) {
     StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
     UpsertProgram program = plan.getUpsertProgram();
-    
+
     if (program == null) {
       return;
     }
     transaction.setReadOptions(transaction.getReadOptions().withReadAhead(true));
-    try { program.lockRows(
-            new UpsertLocker(plan.getCatalog(), transaction, owner.services.hints(), owner.createEvaluation(context)),
-            executions,
-            /* checksNewRows= */ !owner.options.mayDeferChecks()); } catch (MuroException e) { throw owner.translateError(e); } finally {
+    try {
+      program.lockRows(
+          new UpsertLocker(
+              plan.getCatalog(),
+              transaction,
+              owner.services.hints(),
+              owner.createEvaluation(context)),
+          executions,
+          /* checksNewRows= */ !owner.options.mayDeferChecks());
+    } catch (MuroException e) {
+      throw owner.translateError(e);
+    } finally {
       transaction.setReadOptions(transaction.getReadOptions().withReadAhead(false));
     }
   }

@@ -1,7 +1,5 @@
 package dev.muro.engine.transaction;
 
-import java.util.List;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -37,6 +35,7 @@ import dev.muro.txn.api.ReadOptions;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -235,7 +234,8 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
-  public void lockAhead(PreparedStatement prepared, StatementContext context, List<EvaluationContext> executions) {
+  public void lockAhead(
+      PreparedStatement prepared, StatementContext context, List<EvaluationContext> executions) {
     resumeStatement().lockUpserts(bindStatement(prepared), executions);
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.exec.modify;
 
-
-
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.Rows;
@@ -13,7 +11,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The one row of a VALUES list, which {@code projections} compute, each from the previous result. */
+/**
+ * The one row of a VALUES list, which {@code projections} compute, each from the previous result.
+ */
 public record ValuesRow(List<RowProjector> projections) {
   /** Returns null unless {@code source} consists of one row and projections. */
   static @Nullable ValuesRow compile(PlanNode source) {

@@ -1,17 +1,11 @@
 package dev.muro.exec.modify;
 
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.exec.operator.RowProjector;
-import dev.muro.exec.operator.Rows;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.expr.Expression;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,12 @@
 package dev.muro.pgwire.engine;
 
-import dev.muro.types.EvaluationContext;
-import java.util.function.Supplier;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.ExportedSnapshot;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
@@ -40,7 +39,8 @@ public interface EngineTransaction {
    * Locks the rows of further {@code executions} of {@code statement}, an upsert that has just run
    * with {@code context}. The transaction has no savepoint.
    */
-  default void lockAhead(PreparedStatement statement, StatementContext context, List<EvaluationContext> executions) {}
+  default void lockAhead(
+      PreparedStatement statement, StatementContext context, List<EvaluationContext> executions) {}
 
   /** Returns the roles with this transaction's changes, or empty if it has changed no schema. */
   default Optional<AccessControl> findOwnAccessControl() {

@@ -45,7 +45,7 @@ final class PortalExecutor {
   private final MessageWriter writer;
   private final Batch batch;
   private final SessionObjects objects;
- private final UpsertLookahead upserts;
+  private final UpsertLookahead upserts;
   private final TransactionController transactions;
   private final ClientNotifier notifier;
   private final SessionCommands commands;
@@ -69,7 +69,7 @@ final class PortalExecutor {
     this.writer = writer;
     this.batch = batch;
     this.objects = objects;
- this.upserts = new UpsertLookahead(batch, objects);
+    this.upserts = new UpsertLookahead(batch, objects);
     this.transactions = transactions;
     this.history = new ClientHistory(transactions, batch);
     this.notifier = new ClientNotifier(writer, transactions);
@@ -413,7 +413,8 @@ final class PortalExecutor {
       }
     }
     StatementResult result = transaction.execute(prepared, context);
-    if (portal.getResultColumns().isEmpty() && transactions.getState().savepoint() == null) { upserts.lockAhead(transaction, portal.getStatement(), prepared, context);
+    if (portal.getResultColumns().isEmpty() && transactions.getState().savepoint() == null) {
+      upserts.lockAhead(transaction, portal.getStatement(), prepared, context);
     }
     return result;
   }

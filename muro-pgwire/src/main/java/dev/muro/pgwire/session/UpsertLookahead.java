@@ -1,12 +1,7 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.types.SqlType;
 import static java.util.Objects.requireNonNull;
 
-
-import java.util.HashMap;
-import java.util.Map;
-import java.lang.ref.WeakReference;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -14,9 +9,12 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Finds the further executions of an upsert that a client has already sent, as a driver's batch
@@ -40,7 +38,11 @@ final class UpsertLookahead {
   }
 
   /** Call it after {@code prepared} has run for {@code statement}, with {@code context}. */
-  void lockAhead(EngineTransaction current, ClientStatement statement, PreparedStatement prepared, StatementContext context) {
+  void lockAhead(
+      EngineTransaction current,
+      ClientStatement statement,
+      PreparedStatement prepared,
+      StatementContext context) {
     if (!(statement.getSyntax() instanceof Statement.Insert insert)
         || insert.onConflict() == null
         || insert.onConflict().assignments().isEmpty()
@@ -59,7 +61,11 @@ final class UpsertLookahead {
       coveredCounts.put(text, remainingCount);
     }
     if (following.size() > 1) {
-      current.lockAhead(prepared, context, decodeExecutions(following, prepared.getParameterTypes(), context.getEvaluationContext()));
+      current.lockAhead(
+          prepared,
+          context,
+          decodeExecutions(
+              following, prepared.getParameterTypes(), context.getEvaluationContext()));
     }
   }
 
@@ -68,9 +74,12 @@ final class UpsertLookahead {
     List<Execution> executions = new ArrayList<>();
     Map<String, List<SqlType>> parsedTypes = new HashMap<>();
     for (int index = batch.getPosition() + 1; index < batch.getStepCount(); index++) {
-      switch (batch.getStep(index) instanceof Step.Message(FrontendMessage message) ? message : null) {
+      switch (batch.getStep(index) instanceof Step.Message(FrontendMessage message)
+          ? message
+          : null) {
         case FrontendMessage.Bind bind when parsedTypes.containsKey(bind.statementName()) ->
-            executions.add(new Execution(bind, requireNonNull(parsedTypes.get(bind.statementName()))));
+            executions.add(
+                new Execution(bind, requireNonNull(parsedTypes.get(bind.statementName()))));
         case FrontendMessage.Bind bind -> {
           ClientStatement bound = objects.getStatements().find(bind.statementName());
           if (bound == null || !TransactionLookahead.isRowChange(bound.getSyntax())) {
@@ -81,7 +90,8 @@ final class UpsertLookahead {
           }
         }
         case FrontendMessage.Parse parse when parse.sql().contains(text) ->
-            parsedTypes.put(parse.statementName(), ParameterCodec.resolveTypes(parse.parameterOids()));
+            parsedTypes.put(
+                parse.statementName(), ParameterCodec.resolveTypes(parse.parameterOids()));
         case FrontendMessage.Describe _, FrontendMessage.Execute _, FrontendMessage.Flush _ -> {}
         case null, default -> {
           return executions;
@@ -103,12 +113,16 @@ final class UpsertLookahead {
           SqlType declared = execution.types().get(index);
           if (!declared.equals(SqlType.UNKNOWN)) {
             SqlType planned = types.set(index, declared);
-            isCompatible = declared.equals(planned) || (declared.kind().isInteger() && planned.kind().isInteger());
+            isCompatible =
+                declared.equals(planned)
+                    || (declared.kind().isInteger() && planned.kind().isInteger());
           }
         }
         // The input of a domain runs its checks, which may have effects.
         if (isCompatible && types.stream().noneMatch(SqlType::containsDomain)) {
-          decoded.add(evaluation.withParameters(ParameterCodec.decodeValues(execution.bind(), types, evaluation)));
+          decoded.add(
+              evaluation.withParameters(
+                  ParameterCodec.decodeValues(execution.bind(), types, evaluation)));
         }
       }
     } catch (MuroException _) {

@@ -75,11 +75,17 @@ record RowViolation(int rowIndex, MuroException error) {
   static List<List<Bytes>> listUniqueKeys(
       TableDescriptor table, List<@Nullable Object[]> rows, ConstraintChecker checker) {
     ForeignKey parentKey = table.parentKey();
-    return listUniqueKeys(table, rows, parentKey == null ? List.of() : checker.resolveReferences(table, parentKey, rows, true));
+    return listUniqueKeys(
+        table,
+        rows,
+        parentKey == null ? List.of() : checker.resolveReferences(table, parentKey, rows, true));
   }
 
-  /** As above, with the {@code suffixes} that the rows without a NULL in the parent key reference. */
-  static List<List<Bytes>> listUniqueKeys(TableDescriptor table, List<@Nullable Object[]> rows, List<Bytes> suffixes) {
+  /**
+   * As above, with the {@code suffixes} that the rows without a NULL in the parent key reference.
+   */
+  static List<List<Bytes>> listUniqueKeys(
+      TableDescriptor table, List<@Nullable Object[]> rows, List<Bytes> suffixes) {
     ForeignKey parentKey = table.parentKey();
     Iterator<Bytes> parentSuffixes = suffixes.iterator();
     List<List<Bytes>> keysByRow = new ArrayList<>();

@@ -1,7 +1,5 @@
 package dev.muro.table.write;
 
-
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
@@ -28,7 +26,10 @@ public record UpsertLocker(
    * parents and unique keys of the new ones among them.
    */
   public void lockRows(
-      TableDescriptor table, List<IndexDescriptor> arbiters, List<@Nullable Object[]> rows, boolean checksNewRows) {
+      TableDescriptor table,
+      List<IndexDescriptor> arbiters,
+      List<@Nullable Object[]> rows,
+      boolean checksNewRows) {
     TableReader reader = new TableReader(catalog, transaction, hints);
     List<@Nullable Object[]> newRows = new ArrayList<>(rows);
     for (IndexDescriptor index : arbiters) {
@@ -39,8 +40,10 @@ public record UpsertLocker(
       return;
     }
     ConstraintChecker checker =
-        new ConstraintChecker(catalog, reader, evaluation, new ViolationFactory(catalog, evaluation.getTimeZone()));
-    ReferenceResolver references = new ReferenceResolver(catalog, transaction, reader, checker, DeferredChecks.NONE);
+        new ConstraintChecker(
+            catalog, reader, evaluation, new ViolationFactory(catalog, evaluation.getTimeZone()));
+    ReferenceResolver references =
+        new ReferenceResolver(catalog, transaction, reader, checker, DeferredChecks.NONE);
     try {
       for (ForeignKey key : table.foreignKeys()) {
         if (!key.getRules().skipsChecks() && !key.equals(table.parentKey())) {
@@ -48,9 +51,15 @@ public record UpsertLocker(
         }
       }
       ForeignKey parentKey = table.parentKey();
-      List<Bytes> suffixes = parentKey == null ? List.of() : references.resolveReferences(table, parentKey, newRows);
+      List<Bytes> suffixes =
+          parentKey == null ? List.of() : references.resolveReferences(table, parentKey, newRows);
       if (!table.hasGeneratedKey()) {
-        var _ = reader.lockStoredKeys(RowViolation.listUniqueKeys(table, newRows, suffixes).stream().flatMap(List::stream).distinct().toList());
+        var _ =
+            reader.lockStoredKeys(
+                RowViolation.listUniqueKeys(table, newRows, suffixes).stream()
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList());
       }
     } catch (ConstraintViolationException _) {
       // An earlier statement may still insert the parent. Otherwise the row's own upsert fails.

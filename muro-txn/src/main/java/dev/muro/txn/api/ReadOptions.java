@@ -14,11 +14,17 @@ package dev.muro.txn.api;
  *     prepares; the commit then succeeds only if they do. The caller must show nothing before that,
  *     and replay after 40001. After such a read, {@link KvTransaction#confirmReads} and a commit
  *     without writes fail with {@link ConditionFailedException}. It cannot be turned off again
- * @param readsAhead whether the reads are for later statements, whose equal reads then send nothing. No savepoint may precede them, since its undo releases their locks
+ * @param readsAhead whether the reads are for later statements, whose equal reads then send
+ *     nothing. No savepoint may precede them, since its undo releases their locks
  */
 public record ReadOptions(
-    ReadPolicy policy, boolean allowsLeases, boolean checksOnly, boolean speculates, boolean readsAhead) {
-  public static final ReadOptions DEFAULT = new ReadOptions(ReadPolicy.LOCK, false, false, false, false);
+    ReadPolicy policy,
+    boolean allowsLeases,
+    boolean checksOnly,
+    boolean speculates,
+    boolean readsAhead) {
+  public static final ReadOptions DEFAULT =
+      new ReadOptions(ReadPolicy.LOCK, false, false, false, false);
 
   public ReadOptions withPolicy(ReadPolicy newPolicy) {
     return new ReadOptions(newPolicy, allowsLeases, checksOnly, speculates, readsAhead);

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The results that a transaction has read for later statements, under {@link
- * ReadOptions#readsAhead}. They answer equal reads without a request. They are in the read set,
- * so the commit fails if a lock was lost and its value has changed. Confined to the node loop.
+ * ReadOptions#readsAhead}. They answer equal reads without a request. They are in the read set, so
+ * the commit fails if a lock was lost and its value has changed. Confined to the node loop.
  */
 final class AheadReads {
   private static final long MAX_RESULT_BYTES = 4 << 20;
@@ -35,7 +35,8 @@ final class AheadReads {
     }
     List<Key> keys = round.requests().stream().map(request -> createKey(request, round)).toList();
     if (results.keySet().containsAll(keys)) {
-      return CompletableFuture.completedFuture(keys.stream().map(key -> requireNonNull(results.get(key))).toList());
+      return CompletableFuture.completedFuture(
+          keys.stream().map(key -> requireNonNull(results.get(key))).toList());
     }
     // A lock on the whole value covers a later one on any fields.
     return readsAhead && round.fields().equals(FieldLock.WHOLE)
@@ -51,16 +52,24 @@ final class AheadReads {
 
   /** The limit of a Get depends on the other requests of its round. */
   private static Key createKey(ReadRequest request, ReadRound round) {
-    return new Key(request instanceof ReadRequest.Get get ? new ReadRequest.Get(get.key()) : request, round.exclusive());
+    return new Key(
+        request instanceof ReadRequest.Get get ? new ReadRequest.Get(get.key()) : request,
+        round.exclusive());
   }
 
   private List<ReadResult> keepResults(List<Key> keys, List<ReadResult> read) {
-    if (resultBytes >= MAX_RESULT_BYTES) { clear(); }
- for (int index = 0; index < keys.size() && resultBytes < MAX_RESULT_BYTES; index++) {
+    if (resultBytes >= MAX_RESULT_BYTES) {
+      clear();
+    }
+    for (int index = 0; index < keys.size() && resultBytes < MAX_RESULT_BYTES; index++) {
       ReadResult result = read.get(index);
       if (result.resumeSpan() == null) {
         results.put(keys.get(index), result);
-        resultBytes += ENTRY_BYTES + result.rows().stream().mapToLong(row -> row.key().length() + row.value().length()).sum();
+        resultBytes +=
+            ENTRY_BYTES
+                + result.rows().stream()
+                    .mapToLong(row -> row.key().length() + row.value().length())
+                    .sum();
       }
     }
     return read;

@@ -45,7 +45,7 @@ final class LockingSession {
   private final GatewayContext gateway;
   private final EarlyReads earlyReads;
   private final AheadReads aheadReads = new AheadReads();
- private final LockOwner owner;
+  private final LockOwner owner;
   private final ExplicitLockSet explicitLocks;
   private final DeadlockDetector deadlocks;
   private final ReadSet readSet;

@@ -576,7 +576,8 @@ final class Transaction implements KvTransaction {
     }
     return submitRead(
         () ->
-            session.readForStatement(read.withRequests(remote))
+            session
+                .readForStatement(read.withRequests(remote))
                 .thenApply(
                     results -> {
                       buffer.getValueSizes().recordResults(results);
