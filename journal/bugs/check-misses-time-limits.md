@@ -58,3 +58,14 @@ A further run had `EXPLAIN ANALYZE` beside it and extra rows, so its verdict doe
 their scans to one node. The payloads compress twentyfold, and chunks are cut by stored bytes, so each table was one chunk. Cutting by rows was not tried.
 
 One warm-up of payday on `region`, on a busy machine, also retried 1,790 errors 57P03 without a fault. Their cause is not known.
+
+## The runs that the manual listed
+
+| Seeds | Cores | Result |
+|---|---|---|
+| 912, 913 | 32, at load averages of 11 to 54 | Passed |
+| 901 to 903, 911 | 32, at 90 to 150 | Failed: processes that needed 9 to 17 s to start, refusals after up to 10.7 s or without a fault, slow audits and a slow rewrite |
+| 31001, 31002, 41011 | Three or four, shared | Failed: rewrites of up to 113 s, an audit over 20 s, and a refusal without a fault |
+| 61001, with faster rewrites | Four, for five nodes and the clients | Failed after 12 faults: 24 audits over 20 s, a rewrite of 59 s, and a refusal after 5.01 s |
+| 62001, 62003 to 62005 | Five each, side by side | Failed: 4 to 10 calls that ended with 08006, of which nearly all listed ones were audits over 20 s. Three had refusals after up to 7 s, and in one an auditor was still unserved 60 s after a restart of all nodes. |
+| 61002, 62002 | Four; five | Stopped before their verdicts |
