@@ -149,10 +149,14 @@ class DistributedJoinTest {
   }
 
   @Test
+  void aJoinThatRestartsForASlowOwnerHasTheSameRows() {
+    slowVictimUntilRestart();
+    checkRows(new JoinFixture.Query(JoinFixture.Kind.INNER, false));
+  }
+
+  @Test
   void aJoinRestartsWithoutAnOwnerThatIsFarSlowerThanTheOthers() {
     JoinFixture.Query query = new JoinFixture.Query(JoinFixture.Kind.INNER, false);
-    slowVictimUntilRestart();
-    checkRows(query);
     slowVictimUntilRestart();
     String plan = cluster.explain("ANALYZE " + query.toSql());
     assertThat(plan)
