@@ -37,6 +37,9 @@ final class LedGroupReporter {
   /** Unchanged samples are sent again after this many refreshes, since a report can be lost. */
   private static final int RESEND_INTERVAL_REFRESHES = 10;
 
+  /** Sampling a large group takes seconds, and then waits this many times as long. */
+  private static final int SAMPLING_PAUSE_FACTOR = 30;
+
   private static final int MIN_SIZE_SAMPLE_COUNT = 64;
 
   /** Enough to cut a part for each node of the site from a table with a tenth of the bytes. */
@@ -61,6 +64,7 @@ final class LedGroupReporter {
     private long reportIndex;
     private long groupBytes;
     private boolean isRunning;
+    private long nextSamplingIndex;
 
     /** The highest index that a follower had applied at the previous report. */
     private long appliedIndex;
@@ -173,7 +177,7 @@ final class LedGroupReporter {
         dependencies
             .admin()
             .estimateSizes(spans)
-            .thenCompose(bytes -> describeSizes(spans, bytes, estimate.sizes.samples()))
+            .thenCompose(bytes -> describeSizes(spans, bytes, estimate))
             .whenComplete(
                 (sizes, failure) -> {
                   // An estimate fails if the group has lost its leader, and is repeated when next
@@ -190,7 +194,8 @@ final class LedGroupReporter {
   }
 
   private CompletableFuture<Sizes> describeSizes(
-      List<Span> spans, List<Long> spanBytes, List<SizeSample> previousSamples) {
+      List<Span> spans, List<Long> spanBytes, Estimate estimate) {
+    List<SizeSample> previousSamples = estimate.sizes.samples();
     Map<Integer, Long> sums = new TreeMap<>();
     for (int i = 0; i < spans.size(); i++) {
       sums.merge(StorageKeys.getKeySpaceId(spans.get(i).start()), spanBytes.get(i), Long::sum);
@@ -200,14 +205,22 @@ final class LedGroupReporter {
     if (totalBytes < GroupState.MIN_SPLIT_BYTES) {
       return CompletableFuture.completedFuture(new Sizes(sums, List.of()));
     }
-    if (totalBytes < GROWTH_FACTOR * sampledBytes && sampledBytes < GROWTH_FACTOR * totalBytes) {
+    if (reportIndex < estimate.nextSamplingIndex
+        || (totalBytes < GROWTH_FACTOR * sampledBytes && sampledBytes < GROWTH_FACTOR * totalBytes)) {
       return CompletableFuture.completedFuture(new Sizes(sums, previousSamples));
     }
+    long startIndex = reportIndex;
     return Futures.collectAll(
             IntStream.range(0, spans.size())
                 .mapToObj(i -> sampleSpan(spans.get(i), spanBytes.get(i), totalBytes))
                 .toList())
-        .thenApply(samples -> new Sizes(sums, samples.stream().flatMap(List::stream).toList()));
+        .thenApply(
+            samples -> {
+              // A short one can span two reports.
+              long reportCount = Math.max(0, reportIndex - startIndex - 1);
+              estimate.nextSamplingIndex = reportIndex + SAMPLING_PAUSE_FACTOR * reportCount;
+              return new Sizes(sums, samples.stream().flatMap(List::stream).toList());
+            });
   }
 
   private CompletableFuture<List<SizeSample>> sampleSpan(
