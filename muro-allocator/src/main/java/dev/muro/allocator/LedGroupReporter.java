@@ -206,7 +206,8 @@ final class LedGroupReporter {
       return CompletableFuture.completedFuture(new Sizes(sums, List.of()));
     }
     if (reportIndex < estimate.nextSamplingIndex
-        || (totalBytes < GROWTH_FACTOR * sampledBytes && sampledBytes < GROWTH_FACTOR * totalBytes)) {
+        || (totalBytes < GROWTH_FACTOR * sampledBytes
+            && sampledBytes < GROWTH_FACTOR * totalBytes)) {
       return CompletableFuture.completedFuture(new Sizes(sums, previousSamples));
     }
     long startIndex = reportIndex;

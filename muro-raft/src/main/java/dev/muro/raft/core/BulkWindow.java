@@ -25,7 +25,7 @@ final class BulkWindow {
   /** A throttled load still gets 1 MB/s, so that it ends. */
   private static final long THROTTLED_NANOS_PER_BYTE = 1000;
 
-  private static final long MAX_THROTTLED_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_THROTTLED_GAP_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   private record BulkEntry(long index, int sizeBytes) {}
 

@@ -102,7 +102,7 @@ final class HostedContext implements ReplicaContext {
     if (host.getDiskBudget().getAvailableBytes() < 0) {
       return LoadCapacity.NONE;
     }
-    return group.getStateMachine().isCompactionBehind()
+    return group.getStateMachine().isCompactionBehind() || host.hasApplyBacklog()
         ? LoadCapacity.THROTTLED
         : LoadCapacity.AVAILABLE;
   }

@@ -11,9 +11,13 @@ final class LogRetention {
   /** The segments that one truncation gives up for space: more than are written meanwhile. */
   private static final int RELEASED_SEGMENT_COUNT = 8;
 
+  /** Committed entries that wait behind this many segments make the node throttle its loads. */
+  private static final int MAX_UNAPPLIED_SEGMENT_COUNT = 16;
+
   private final SharedLog sharedLog;
   private final RaftOptions options;
   private final SegmentAges ages;
+  private boolean hasApplyBacklog;
 
   LogRetention(SharedLog sharedLog, RaftOptions options, long nowNanos) {
     ages = new SegmentAges(sharedLog, nowNanos);
@@ -34,6 +38,25 @@ final class LogRetention {
     }
     copyStalledEntries(groups);
     sharedLog.deleteUnusedSegments();
+    hasApplyBacklog = groups.stream().anyMatch(this::isFarBehind);
+  }
+
+  /**
+   * Returns whether some group appends faster than it applies. The loads of all groups must then
+   * slow down, since those that the node leads apply first.
+   */
+  boolean hasApplyBacklog() {
+    return hasApplyBacklog;
+  }
+
+  private boolean isFarBehind(HostedGroup group) {
+    int firstRecentSegment = sharedLog.getCurrentSegmentNumber() - MAX_UNAPPLIED_SEGMENT_COUNT;
+    return !group.isClosed()
+        && !group.isSuspended()
+        && group.getAppliedIndex()
+            < Math.min(
+                group.getReplica().getCommitIndex(),
+                group.getLog().findLastIndexBefore(firstRecentSegment));
   }
 
   /**
@@ -44,28 +67,33 @@ final class LogRetention {
     int nextSegmentNumber = sharedLog.getCurrentSegmentNumber() + 1;
     int firstRetained = findFirstRetainedSegment(nextSegmentNumber);
     GroupLog oldest = null;
-    long totalBytes = 0;
     for (HostedGroup group : groups) {
       GroupLog log = group.getLog();
       if (!group.isClosed()
           && group.getAppliedIndex() == log.getBaseIndex()
-          && log.getOldestSegmentNumber() < firstRetained) {
-        // A larger entry takes only one segment too.
-        totalBytes +=
-            LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex())
-                .map(index -> Math.min(log.getSizeBytes(index), options.segmentBytes()))
-                .sum();
-        if (oldest == null || log.getOldestSegmentNumber() < oldest.getOldestSegmentNumber()) {
-          oldest = log;
-        }
+          && log.getOldestSegmentNumber() < firstRetained
+          && (oldest == null || log.getOldestSegmentNumber() < oldest.getOldestSegmentNumber())) {
+        oldest = log;
       }
     }
+    // The copies age the unapplied entries of all other groups, which would then be copied too.
     if (oldest != null
-        && 2 * totalBytes
+        && 2 * groups.stream().mapToLong(this::sumUnappliedBytes).sum()
             <= (long) (nextSegmentNumber - oldest.getOldestSegmentNumber())
                 * options.segmentBytes()) {
       sharedLog.copyEntries(oldest);
     }
+  }
+
+  private long sumUnappliedBytes(HostedGroup group) {
+    GroupLog log = group.getLog();
+    // A larger entry takes only one segment too.
+    return group.isClosed()
+        ? 0
+        : LongStream.rangeClosed(
+                Math.max(group.getAppliedIndex(), log.getBaseIndex()) + 1, log.getLastIndex())
+            .map(index -> Math.min(log.getSizeBytes(index), options.segmentBytes()))
+            .sum();
   }
 
   /** Returns the oldest segment that is kept for followers, which must not fill this disk. */
