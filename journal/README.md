@@ -114,6 +114,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The console and the lock views](console.md)
 - [Jobs and scrubbing](jobs-and-scrubbing.md)
 - [The cost of a narrow load](load-cost.md)
+- [Loads on many small machines](loads-on-small-machines.md)
 - [Column segments](column-segments.md)
 - [Inline segments](inline-segments.md)
 - [Loads as sorted files](loading-sorted-files.md)
