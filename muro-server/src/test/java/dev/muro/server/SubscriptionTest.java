@@ -239,6 +239,20 @@ class SubscriptionTest extends RoundTripTestBase {
   }
 
   @Test
+  void theGuidesQueryOfSequencesWorksInBothDirections() {
+    runOnBoth(
+        """
+        CREATE SCHEMA counters; CREATE SEQUENCE counters.unused; CREATE SEQUENCE counters."Used" START 7;
+        CREATE ROLE stranger; SELECT nextval('counters."Used"'), nextval('counters."Used"')
+        """);
+    String query =
+        "SELECT sequencename, last_value FROM pg_sequences WHERE schemaname = 'counters' ORDER BY 1";
+    for (String request : List.of(query, "SET ROLE stranger; " + query + "; RESET ROLE")) {
+      assertThat(muro.runRequest(request)).isEqualTo(postgres.runRequest(request));
+    }
+  }
+
+  @Test
   void onlyReplicaTriggersFireAndFiltersApply() {
     runOnBoth(
         "CREATE SCHEMA filtered; SET search_path = filtered; CREATE TABLE t (id int PRIMARY KEY, v int, secret int)");
@@ -272,6 +286,7 @@ class SubscriptionTest extends RoundTripTestBase {
     assertThat(muro.runRequest(creation + " WITH (two_phase)")).contains("0A000");
     assertThat(muro.runRequest(creation.replace("password=", "password "))).contains("42601");
     assertThat(muro.getLastErrorMessage()).doesNotContain("hunter2");
+    assertThat(muro.runRequest("DO $$BEGIN " + creation + "; END$$")).contains("0A000");
     assertThat(muro.runRequest("BEGIN; " + creation)).contains("25001");
     runSql(muro, "ROLLBACK", "SET ROLE clerk");
     assertThat(muro.runRequest(creation)).contains("42501");

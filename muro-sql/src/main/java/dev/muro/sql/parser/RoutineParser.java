@@ -149,6 +149,7 @@ public final class RoutineParser {
                   value == null ? new Expr.NullLiteral() : new Expr.StringLiteral(value),
                   new Expr.BooleanLiteral(local)));
       case Statement.SessionStatement _,
+          Statement.JobStatement _,
           Statement.CopyFrom _,
           Statement.CopyTo _,
           Statement.DeclareCursor _,

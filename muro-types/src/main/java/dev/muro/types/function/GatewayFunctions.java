@@ -52,7 +52,8 @@ public final class GatewayFunctions {
    * The functions whose first argument names a sequence in {@code public}. The binder has applied
    * the search path to it.
    */
-  public static final Set<String> SEQUENCE_FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
+  public static final Set<String> SEQUENCE_FUNCTION_NAMES =
+      Set.of("nextval", "currval", "setval", "pg_sequence_last_value");
 
   private static final Set<String> OTHER_NAMES =
       Set.of(
@@ -96,6 +97,8 @@ public final class GatewayFunctions {
     functions.addVolatile(
         "setval", List.of(TEXT, INT8, BOOLEAN), INT8, GatewayFunctions::setSequenceValue);
     functions.addVolatile("currval", List.of(TEXT), INT8, GatewayFunctions::getCurrentValue);
+    functions.addStable(
+        "pg_sequence_last_value", List.of(TEXT), INT8, GatewayFunctions::readLastValue);
     functions.addVolatile("lastval", List.of(), INT8, (_, context) -> getLastValue(context));
     functions.addStable(
         PlanFunctions.PREFIX + USER_RELATION,
@@ -417,6 +420,15 @@ public final class GatewayFunctions {
     return requireDefined(
         getSequenceValues(context).findCurrentValue(sequenceId),
         "currval of sequence " + values[0]);
+  }
+
+  /** Returns null before the first call of {@code nextval}. */
+  private static @Nullable Object readLastValue(Object[] values, EvaluationContext context) {
+    Map.Entry<Long, Boolean> position =
+        context
+            .getAttachment(SequenceAccess.class)
+            .readPosition(authorizeSequence("currval", values, context));
+    return position.getValue() ? position.getKey() : null;
   }
 
   private static Object takeNextValue(Object[] values, EvaluationContext context) {

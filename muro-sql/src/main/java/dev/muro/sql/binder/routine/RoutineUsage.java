@@ -350,7 +350,12 @@ public final class RoutineUsage {
     resolver.addDependency(new Dependency(Dependency.Kind.IDENTIFIER, word));
     BaseTable searchedTable =
         switch (word) {
-          case "nextval", "currval", "setval", "pg_get_serial_sequence", "regclass" ->
+          case "nextval",
+              "currval",
+              "setval",
+              "pg_sequence_last_value",
+              "pg_get_serial_sequence",
+              "regclass" ->
               BaseTable.RELATIONS;
           case "regtype" -> BaseTable.TYPES;
           case "regproc" -> BaseTable.ROUTINES;

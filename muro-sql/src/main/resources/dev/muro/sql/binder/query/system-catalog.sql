@@ -105,7 +105,8 @@ CREATE VIEW pg_catalog.pg_tablespace AS
 
 CREATE VIEW pg_catalog.pg_sequences AS
   SELECT schema_name schemaname, relname sequencename, pg_get_userbyid(relowner) sequenceowner, seqtypid::regtype data_type, seqstart start_value,
-    seqmin min_value, seqmax max_value, seqincrement increment_by, seqcycle AS cycle, seqcache cache_size
+    seqmin min_value, seqmax max_value, seqincrement increment_by, seqcycle AS cycle, seqcache cache_size,
+    CASE WHEN has_sequence_privilege(oid, 'SELECT, USAGE') THEN pg_sequence_last_value(oid::regclass) END last_value
   FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid;
 
 CREATE VIEW pg_catalog.pg_database AS
