@@ -1,5 +1,6 @@
 package dev.muro.common;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -34,6 +35,8 @@ public final class MemoryPages {
 
   private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
 
+  private static final Pattern AVAILABLE_SIZE = Pattern.compile("MemAvailable:\\s+(\\d+) kB");
+
   /** The kernel blocks other changes of the memory map during each call, so calls stay short. */
   private static final long POPULATION_STEP_BYTES = 2 << 20;
 
@@ -48,9 +51,19 @@ public final class MemoryPages {
 
   /** Returns the resident set size of this process, or 0 on other systems. */
   public static long readResidentBytes() throws IOException {
-    Matcher size =
-        RESIDENT_SIZE.matcher(IS_LINUX ? Files.readString(Path.of("/proc/self/status")) : "");
-    return size.find() ? Long.parseLong(size.group(1)) << 10 : 0;
+    return readSizeBytes("/proc/self/status", RESIDENT_SIZE).orElse(0);
+  }
+
+  /** Returns the machine's free memory and reclaimable page cache, or nothing on other systems. */
+  public static OptionalLong readAvailableBytes() throws IOException {
+    return readSizeBytes("/proc/meminfo", AVAILABLE_SIZE);
+  }
+
+  private static OptionalLong readSizeBytes(String file, Pattern line) throws IOException {
+    Matcher size = line.matcher(IS_LINUX ? Files.readString(Path.of(file)) : "");
+    return size.find()
+        ? OptionalLong.of(Long.parseLong(size.group(1)) << 10)
+        : OptionalLong.empty();
   }
 
   /** Returns the pages of {@code range} to the system, which discards their content. */

@@ -34,6 +34,9 @@ final class NodeMemory {
   /** A node of 4 GiB may exceed its total by 410 MiB, which is half of its page cache. */
   private static final double OVERDRAFT_RATIO = 0.25;
 
+  /** Other processes may have taken the rest of the machine. This is left to the page cache. */
+  private static final long MIN_AVAILABLE_BYTES = 320L << 20;
+
   /** Spans yield only to memory that was in use at this many successive samples: two minutes. */
   static final int SAMPLE_COUNT = 24;
 
@@ -73,7 +76,8 @@ final class NodeMemory {
           computeSpanChange(
               MemoryPages.readResidentBytes(),
               spans.getUsableMemoryBytes(),
-              SoftHeapLimit.PROCESS.measureExcessBytes()));
+              SoftHeapLimit.PROCESS.measureExcessBytes(),
+              MemoryPages.readAvailableBytes().orElse(Long.MAX_VALUE)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the resident set size", e);
     }
@@ -84,8 +88,9 @@ final class NodeMemory {
    *
    * @param residentBytes the resident set of the process, which includes the other two
    * @param heapExcessBytes the heap above its lowest soft limit
+   * @param availableBytes what the machine has left, including its page cache
    */
-  long computeSpanChange(long residentBytes, long spanBytes, long heapExcessBytes) {
+  long computeSpanChange(long residentBytes, long spanBytes, long heapExcessBytes, long availableBytes) {
     long totalBytes = Math.max(scaleHeap(TOTAL_RATIO), heapBytes + MIN_OFF_HEAP_BYTES);
     long otherBytes = residentBytes - spanBytes - heapExcessBytes;
     // A starting process only grows, so its earlier samples say nothing.
@@ -98,6 +103,7 @@ final class NodeMemory {
         Math.min(
             totalBytes - spanBytes - (isStarting ? otherBytes : Collections.min(otherBytesSamples)),
             totalBytes + scaleHeap(OVERDRAFT_RATIO) - residentBytes);
+    freeBytes = Math.min(freeBytes, availableBytes - MIN_AVAILABLE_BYTES);
     return freeBytes - Math.clamp(freeBytes, 0, scaleHeap(HYSTERESIS_RATIO));
   }
 

@@ -11,6 +11,7 @@ class NodeMemoryTest {
 
   private final NodeMemory memory = new NodeMemory(1000 * MIB);
   private long spanMib = 660;
+  private long machineMib = 4096;
 
   @BeforeEach
   void startNode() {
@@ -42,11 +43,18 @@ class NodeMemoryTest {
     assertThat(spanMib).isEqualTo(530);
   }
 
+  @Test
+  void spansYieldAtOnceWhenTheMachineRunsOutOfMemory() {
+    machineMib = 2400;
+    recordSamples(1, 1400, 200);
+    assertThat(spanMib).isEqualTo(480);
+  }
+
   private void recordSamples(int sampleCount, long otherMib, long heapExcessMib) {
     for (int index = 0; index < sampleCount; index++) {
       long residentMib = otherMib + heapExcessMib + spanMib;
       spanMib +=
-          memory.computeSpanChange(residentMib * MIB, spanMib * MIB, heapExcessMib * MIB) / MIB;
+          memory.computeSpanChange(residentMib * MIB, spanMib * MIB, heapExcessMib * MIB, (machineMib - residentMib) * MIB) / MIB;
     }
   }
 }
