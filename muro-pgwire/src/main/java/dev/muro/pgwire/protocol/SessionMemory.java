@@ -33,6 +33,9 @@ public final class SessionMemory implements AutoCloseable {
   /** A session may always retain this fraction of the limit of all sessions. */
   private static final int GUARANTEED_SHARE_DIVISOR = 16;
 
+  /** Below this fraction of their limit, the largest message of another session still fits. */
+  private static final int PLENTIFUL_SHARE_DIVISOR = 8;
+
   private final MemoryLedger ledger;
   private final MemoryOwner owner = new MemoryOwner();
   private final LedgerAccount account;
@@ -103,6 +106,11 @@ public final class SessionMemory implements AutoCloseable {
               .formatted(ownBytes, sizeBytes));
     }
     addedBytes += sizeBytes;
+  }
+
+  /** Returns whether sessions hold so little that one may keep a large batch while it reads on. */
+  public boolean isPlentiful() {
+    return ledger.getReservedBytes(MemoryUse.SESSIONS) < ledger.getUseLimitBytes() / PLENTIFUL_SHARE_DIVISOR;
   }
 
   /** Releases the batch, except for the size that {@code retainedSize} computes. */

@@ -14,7 +14,10 @@ import java.util.List;
  */
 final class Batch {
   private static final int MAX_STEP_COUNT = 8192;
-  private static final int MAX_BYTES = 1024 * 1024;
+  private static final int GUARANTEED_BYTES = 1 << 20;
+
+  /** While memory is plentiful. A large transaction that has arrived whole locks far fewer keys. */
+  private static final int MAX_BYTES = 16 << 20;
 
   /** How long to wait for the rest of a batch before running the part that has arrived. */
   private static final int COMPLETION_TIMEOUT_MILLIS = 200;
@@ -40,13 +43,18 @@ final class Batch {
     long startBytes = reader.getConsumedBytes();
     while (!addMessage(reader.readMessage())) {
       if (steps.size() >= MAX_STEP_COUNT
-          || reader.getConsumedBytes() - startBytes >= MAX_BYTES
+          || isFull(reader.getConsumedBytes() - startBytes)
           || !reader.awaitMessage(COMPLETION_TIMEOUT_MILLIS)
           || reader.isCopyMessageNext()) {
         steps.add(FLUSH);
         return;
       }
     }
+  }
+
+  private boolean isFull(long sizeBytes) {
+    return sizeBytes >= GUARANTEED_BYTES
+        && (sizeBytes >= MAX_BYTES || !reader.getMemory().isPlentiful());
   }
 
   void setHoldsLocks(boolean holdsLocks) {
