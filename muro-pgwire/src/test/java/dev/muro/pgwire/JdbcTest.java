@@ -116,6 +116,20 @@ class JdbcTest extends ServerFixture {
   }
 
   @Test
+  void seesTransactionOfSeveralMegabytesAsComplete() throws SQLException {
+    String sql = "BEGIN; INSERT INTO items VALUES (1, ?); INSERT INTO items VALUES (2, ?); COMMIT";
+    try (Connection connection = connect("");
+        PreparedStatement insert = connection.prepareStatement(sql)) {
+      engine.begunTransactions.clear();
+      insert.setString(1, "a".repeat(2 << 20));
+      insert.setString(2, "b".repeat(2 << 20));
+      insert.execute();
+      assertThat(engine.begunTransactions).hasSize(1).allMatch(TransactionOptions::mayDeferChecks);
+      assertThat(engine.committedRows).hasSize(2);
+    }
+  }
+
+  @Test
   void fetchesInPartsBetweenOtherStatements() throws SQLException {
     String sql = "SELECT id FROM generate_series(1, 25) AS id";
     try (Connection connection = connect("");

@@ -9,9 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Carries the sessions that compute for long. A virtual thread is not preempted, so each task that
- * has waited too long for the pool gets a platform thread, and the kernel shares the cores. A
- * session has at most one task, which bounds the threads. They end when they are idle.
+ * Carries the sessions that compute for long. The tasks of open transactions go before the starts
+ * of new ones. A virtual thread is not preempted, so a task that has waited too long for the pool
+ * gets a platform thread, and the kernel shares the cores. A session has at most one task, which
+ * bounds the threads. They end when they are idle.
  */
 final class LongTaskPool implements Executor {
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -26,7 +27,11 @@ final class LongTaskPool implements Executor {
 
   private final Executor pool;
   private final Queue<QueuedTask> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<QueuedTask> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isCheckScheduled = new AtomicBoolean();
+
+  /** When a thread of {@link #pool} last began one of {@link #arrivals}. */
+  private volatile long lastArrivalNanos = System.nanoTime();
 
   LongTaskPool(int threadCount) {
     pool = Executors.newWorkStealingPool(threadCount);
@@ -34,35 +39,60 @@ final class LongTaskPool implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    tasks.add(new QueuedTask(task, System.nanoTime()));
+    enqueueTask(tasks, task);
+  }
+
+  /** As {@link #execute}, for a task that starts a transaction. */
+  void executeArrival(Runnable task) {
+    enqueueTask(arrivals, task);
+  }
+
+  private void enqueueTask(Queue<QueuedTask> queue, Runnable task) {
+    queue.add(new QueuedTask(task, System.nanoTime()));
     pool.execute(this::runNextTask);
     scheduleCheck();
   }
 
   private void runNextTask() {
-    QueuedTask next = tasks.poll();
-    if (next != null) {
-      next.task().run();
+    if (!runFirstOf(tasks)) {
+      lastArrivalNanos = System.nanoTime();
+      runFirstOf(arrivals);
     }
   }
 
+  private static boolean runFirstOf(Queue<QueuedTask> queue) {
+    QueuedTask next = queue.poll();
+    if (next != null) {
+      next.task().run();
+    }
+    return next != null;
+  }
+
   private void scheduleCheck() {
-    if (!tasks.isEmpty() && isCheckScheduled.compareAndSet(false, true)) {
+    if (!(tasks.isEmpty() && arrivals.isEmpty()) && isCheckScheduled.compareAndSet(false, true)) {
       TIMER.execute(this::startOverdueTasks);
     }
   }
 
   private void startOverdueTasks() {
+    isCheckScheduled.set(false);
+    scheduleCheck();
+    startThreadsFor(tasks);
+    // While the pool advances, further transactions would only slow the open ones.
+    if (System.nanoTime() - lastArrivalNanos >= MAX_WAIT_NANOS) {
+      startThreadsFor(arrivals);
+    }
+  }
+
+  private static void startThreadsFor(Queue<QueuedTask> queue) {
     long nowNanos = System.nanoTime();
     long overdueCount =
-        tasks.stream()
+        queue.stream()
             .limit(MAX_STARTS_PER_CHECK)
             .filter(queued -> nowNanos - queued.queuedAtNanos() >= MAX_WAIT_NANOS)
             .count();
-    isCheckScheduled.set(false);
-    scheduleCheck();
     for (long count = 0; count < overdueCount; count++) {
-      Thread.ofPlatform().name("sql-overflow").daemon().start(this::runNextTask);
+      Thread.ofPlatform().name("sql-overflow").daemon().start(() -> runFirstOf(queue));
     }
   }
 }

@@ -23,6 +23,7 @@ final class SessionWorkers implements AutoCloseable {
 
   private final SessionLoop loop = new SessionLoop();
   private final Executor pool;
+  private final Executor arrivalExecutor;
 
   /** The arrivals of the sessions that compute for long. The pool has a task for each. */
   private final ArrivalQueue poolArrivals = new ArrivalQueue(System::nanoTime);
@@ -35,7 +36,9 @@ final class SessionWorkers implements AutoCloseable {
   /** A lost update only shifts the sampling. */
   private int submittedCount;
 
-  SessionWorkers(Executor pool, ResourceControls controls) {
+  /** {@code arrivalExecutor} runs tasks on {@code pool}, behind its other ones. */
+  SessionWorkers(Executor pool, Executor arrivalExecutor, ResourceControls controls) {
+    this.arrivalExecutor = arrivalExecutor;
     this.pool = pool;
     this.controls = controls;
   }
@@ -60,7 +63,7 @@ final class SessionWorkers implements AutoCloseable {
       TimeSliceAccount debt, SessionPriority priority, ArrivalQueue.Starter starter) {
     if (debt.isAboveLimit() || closed) {
       poolArrivals.addArrival(priority, starter);
-      pool.execute(this::runPoolArrival);
+      arrivalExecutor.execute(this::runPoolArrival);
     } else if (submittedCount++ % DELAY_SAMPLING_INTERVAL != 0) {
       loop.submitArrival(priority, starter);
     } else {
