@@ -90,7 +90,8 @@ final class NodeMemory {
    * @param heapExcessBytes the heap above its lowest soft limit
    * @param availableBytes what the machine has left, including its page cache
    */
-  long computeSpanChange(long residentBytes, long spanBytes, long heapExcessBytes, long availableBytes) {
+  long computeSpanChange(
+      long residentBytes, long spanBytes, long heapExcessBytes, long availableBytes) {
     long totalBytes = Math.max(scaleHeap(TOTAL_RATIO), heapBytes + MIN_OFF_HEAP_BYTES);
     long otherBytes = residentBytes - spanBytes - heapExcessBytes;
     // A starting process only grows, so its earlier samples say nothing.

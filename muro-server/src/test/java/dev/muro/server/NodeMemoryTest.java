@@ -54,7 +54,12 @@ class NodeMemoryTest {
     for (int index = 0; index < sampleCount; index++) {
       long residentMib = otherMib + heapExcessMib + spanMib;
       spanMib +=
-          memory.computeSpanChange(residentMib * MIB, spanMib * MIB, heapExcessMib * MIB, (machineMib - residentMib) * MIB) / MIB;
+          memory.computeSpanChange(
+                  residentMib * MIB,
+                  spanMib * MIB,
+                  heapExcessMib * MIB,
+                  (machineMib - residentMib) * MIB)
+              / MIB;
     }
   }
 }

@@ -103,6 +103,25 @@ class StandbyMirrorTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void standbySucceedsTheLeaderOnlyOnceItIsWarm(boolean isWarm) {
+    WarmUpState state = cluster.getSimulation().getNode(STANDBY).getControls().warmUp();
+    state.beginCompiling();
+    cluster.runFor(Duration.ofSeconds(1));
+    if (isWarm) {
+      state.endCompiling();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    pauseNode(HOME_LEADER, Duration.ofSeconds(3));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(fixture.findLeader(HOME_ACCOUNT))
+        .isNotEqualTo(HOME_LEADER)
+        .matches(leader -> leader.equals(STANDBY) == isWarm);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void nodeThatReturnsIsColdOnlyDuringAPeak(boolean isPeak) {
     WarmUpState state = cluster.getSimulation().getNode(HOME_LEADER).getControls().warmUp();
     state.beginCompiling();

@@ -1,6 +1,12 @@
 package dev.muro.common.resource;
 
+import dev.muro.common.NodeId;
+import dev.muro.common.StandbyRule;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +74,9 @@ public final class WarmUpState {
   /** When the last absence ended; null unless that was recently and the node stayed warm. */
   private @Nullable Long returnNanos;
 
+  /** The followers whose last poll said that they are cold. Confined to the node loop. */
+  private final Set<NodeId> coldFollowers = new HashSet<>();
+
   /** Makes the node cold, and limits its sessions. Only a node that has not started may call it. */
   public void beginCompiling() {
     isEnabled = true;
@@ -132,6 +141,28 @@ public final class WarmUpState {
 
   public void setCopyLost(boolean isLost) {
     isCopyLost = isLost;
+  }
+
+  public void recordFollowerState(NodeId follower, boolean isCold) {
+    if (isCold) {
+      coldFollowers.add(follower);
+    } else {
+      coldFollowers.remove(follower);
+    }
+  }
+
+  /**
+   * Applies {@link StandbyRule} to the warm ones of the followers in {@code roundTripNanos}, as
+   * their clients do, or to all if none is warm. Confined to the node loop.
+   */
+  public @Nullable NodeId chooseWarmStandby(Map<NodeId, Long> roundTripNanos) {
+    NodeId nearest = StandbyRule.chooseStandby(roundTripNanos);
+    if (!coldFollowers.contains(nearest) || coldFollowers.containsAll(roundTripNanos.keySet())) {
+      return nearest;
+    }
+    Map<NodeId, Long> ofWarmNodes = new LinkedHashMap<>(roundTripNanos);
+    ofWarmNodes.keySet().removeAll(coldFollowers);
+    return StandbyRule.chooseStandby(ofWarmNodes);
   }
 
   public Phase getPhase() {

@@ -110,7 +110,8 @@ public final class SessionMemory implements AutoCloseable {
 
   /** Returns whether sessions hold so little that one may keep a large batch while it reads on. */
   public boolean isPlentiful() {
-    return ledger.getReservedBytes(MemoryUse.SESSIONS) < ledger.getUseLimitBytes() / PLENTIFUL_SHARE_DIVISOR;
+    return ledger.getReservedBytes(MemoryUse.SESSIONS)
+        < ledger.getUseLimitBytes() / PLENTIFUL_SHARE_DIVISOR;
   }
 
   /** Releases the batch, except for the size that {@code retainedSize} computes. */

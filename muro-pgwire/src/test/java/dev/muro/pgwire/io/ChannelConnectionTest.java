@@ -27,7 +27,10 @@ final class ChannelConnectionTest {
   void lateRegistrationForReadingDoesNotBlockALaterWrite() throws Exception {
     Pipe pipe = Pipe.open();
     try (SessionWorkers workers =
-            new SessionWorkers(ForkJoinPool.commonPool(), ForkJoinPool.commonPool(), ResourceControls.createUnlimited());
+            new SessionWorkers(
+                ForkJoinPool.commonPool(),
+                ForkJoinPool.commonPool(),
+                ResourceControls.createUnlimited());
         Pipe.SourceChannel source = pipe.source();
         Pipe.SinkChannel sink = pipe.sink();
         ServerSocketChannel server =

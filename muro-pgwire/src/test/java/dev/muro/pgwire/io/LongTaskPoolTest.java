@@ -1,17 +1,17 @@
 package dev.muro.pgwire.io;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LongTaskPoolTest {
   private volatile boolean isSpinning = true;
@@ -32,7 +32,9 @@ class LongTaskPoolTest {
                     }
                     endedTasks.countDown();
                   };
-          Stream.generate(() -> createTask.apply("arrival")).limit(50).forEach(pool::executeArrival);
+          Stream.generate(() -> createTask.apply("arrival"))
+              .limit(50)
+              .forEach(pool::executeArrival);
           Stream.generate(() -> createTask.apply("open")).limit(50).forEach(pool::execute);
         });
 

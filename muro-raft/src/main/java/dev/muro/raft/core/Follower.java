@@ -103,8 +103,10 @@ final class Follower implements RoleState {
   }
 
   private long drawCampaignDelayNanos() {
-    if (replica.getContext().getHealth().isDegraded()) {
-      // After every healthy voter.
+    if (replica.getContext().getHealth().isDegraded()
+        || (replica.getContext().getWarmUpState().isCold()
+            && !replica.getSelf().equals(successor))) {
+      // After every healthy and warm voter.
       return Timing.ELECTION_JITTER_NANOS + replica.drawJitterNanos();
     }
     if (replica.getSelf().equals(successor)) {

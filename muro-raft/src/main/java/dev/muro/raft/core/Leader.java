@@ -3,7 +3,6 @@ package dev.muro.raft.core;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
-import dev.muro.common.StandbyRule;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.LoadCapacity;
@@ -410,7 +409,7 @@ public final class Leader implements RoleState {
     }
   }
 
-  /** This leader's clients most likely go to the nearest voter's site, the first of equals. */
+  /** This leader's clients most likely go to the nearest warm voter's site, the first of equals. */
   private @Nullable NodeId findSuccessor() {
     Map<NodeId, Long> roundTripNanos = new LinkedHashMap<>();
     for (NodeId voter : log.getConfiguration().voters()) {
@@ -421,7 +420,7 @@ public final class Leader implements RoleState {
         roundTripNanos.put(voter, candidate.getRoundTripNanos());
       }
     }
-    return StandbyRule.chooseStandby(roundTripNanos);
+    return replica.getContext().getWarmUpState().chooseWarmStandby(roundTripNanos);
   }
 
   private void transferToSuccessor() {

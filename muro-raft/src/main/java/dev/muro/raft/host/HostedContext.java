@@ -4,6 +4,7 @@ import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
+import dev.muro.common.resource.WarmUpState;
 import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.LocalWitness;
 import dev.muro.raft.NodeHealth;
@@ -170,6 +171,11 @@ final class HostedContext implements ReplicaContext {
   @Override
   public NodeHealth getHealth() {
     return host.getHealth();
+  }
+
+  @Override
+  public WarmUpState getWarmUpState() {
+    return host.getWarmUpState();
   }
 
   @Override

@@ -86,9 +86,12 @@ public final class StandbyReports {
       }
     }
     NodeId standby = StandbyRule.chooseStandby(roundTripNanos);
+    NodeId warmStandby = node.getControls().warmUp().chooseWarmStandby(roundTripNanos);
     Predecessor predecessor = predecessors.get(route.getGroupId());
     for (NodeId voter : roundTripNanos.keySet()) {
-      if (voter.equals(standby) || (predecessor != null && isInSiteOf(predecessor, voter))) {
+      if (voter.equals(standby)
+          || voter.equals(warmStandby)
+          || (predecessor != null && isInSiteOf(predecessor, voter))) {
         node.sendNotification(voter, new Request.LoadStandbyCache(load));
       }
     }
@@ -149,6 +152,7 @@ public final class StandbyReports {
   }
 
   public void recordFollowerState(NodeId follower, boolean isCold) {
+    node.getControls().warmUp().recordFollowerState(follower, isCold);
     if (isCold) {
       warmFollowers.remove(follower);
     } else {
