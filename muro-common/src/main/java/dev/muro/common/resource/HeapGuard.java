@@ -1,11 +1,13 @@
 package dev.muro.common.resource;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletableFuture;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Refuses large allocations while the live heap is nearly full. It covers what the {@link
@@ -46,11 +48,15 @@ public final class HeapGuard {
   private final long heapBytes = runtime.maxMemory();
   private final AtomicLong uncheckedBytes = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
-  private final ReentrantLock lock = new ReentrantLock();
+
+  /** Its end wakes all waiters. A lock would pass from one to the next through a full run queue. */
+  private final AtomicReference<@Nullable CompletableFuture<Boolean>> runningCollection =
+      new AtomicReference<>();
+
   private volatile boolean full;
 
   /** Rises with the counted allocations, and falls with the used heap after each collection. */
-  private volatile long unreservedBoundBytes = measureUsedBytes();
+  private final AtomicLong unreservedBoundBytes = new AtomicLong(measureUsedBytes());
 
   private volatile long lastCollectionNanos;
 
@@ -105,7 +111,7 @@ public final class HeapGuard {
   /** Counts {@code bytes} that a ledger reserves, or returns false if the heap has no room. */
   boolean tryAddReservation(long bytes) {
     boolean needsCheck =
-        reservedBytes.addAndGet(bytes) + unreservedBoundBytes > heapBytes * COLLECTION_SHARE
+        reservedBytes.addAndGet(bytes) + unreservedBoundBytes.get() > heapBytes * COLLECTION_SHARE
             || full;
     if (needsCheck && !hasRoomFor(bytes)) {
       removeReservation(bytes);
@@ -134,35 +140,53 @@ public final class HeapGuard {
   }
 
   private boolean hasRoomFor(long bytes) {
-    // A short statement does not wait for another's collection.
-    if (!full && bytes < CHECK_INTERVAL_BYTES && lock.isLocked()) {
-      return true;
-    }
-    lock.lock();
-    try {
+    while (true) {
+      // A short statement does not wait for another's collection.
+      if (!full && bytes < CHECK_INTERVAL_BYTES && runningCollection.get() != null) {
+        return true;
+      }
       long liveBytes = estimateLiveBytes(bytes);
       if (liveBytes <= heapBytes * (full ? REFUSAL_SHARE : COLLECTION_SHARE)) {
         full = false;
-      } else if (!full || System.nanoTime() - lastCollectionNanos > COLLECTION_INTERVAL_NANOS) {
-        // Only a collection tells live objects from garbage; the JDK's direct buffers force one
-        // too.
-        System.gc();
-        lastCollectionNanos = System.nanoTime();
-        liveBytes = measureUsedBytes() + bytes;
-        unreservedBoundBytes = liveBytes;
-        full = liveBytes > heapBytes * REFUSAL_SHARE;
+        return true;
       }
-      return !full
-          || (bytes <= LedgerAccount.FREE_BYTES && liveBytes <= heapBytes * SMALL_REFUSAL_SHARE);
-    } finally {
-      lock.unlock();
+      if (full && System.nanoTime() - lastCollectionNanos <= COLLECTION_INTERVAL_NANOS) {
+        return fitsFullHeap(bytes, liveBytes);
+      }
+      CompletableFuture<Boolean> collection = new CompletableFuture<>();
+      CompletableFuture<Boolean> running = runningCollection.compareAndExchange(null, collection);
+      if (running == null) {
+        try {
+          return collectFor(bytes);
+        } finally {
+          runningCollection.set(null);
+          collection.complete(true);
+        }
+      }
+      running.join();
     }
+  }
+
+  /** Only a collection tells live objects from garbage; the JDK's direct buffers force one too. */
+  private boolean collectFor(long bytes) {
+    System.gc();
+    lastCollectionNanos = System.nanoTime();
+    long liveBytes = measureUsedBytes() + bytes;
+    unreservedBoundBytes.set(liveBytes);
+    boolean isFull = liveBytes > heapBytes * REFUSAL_SHARE;
+    full = isFull;
+    return !isFull || fitsFullHeap(bytes, liveBytes);
+  }
+
+  private boolean fitsFullHeap(long bytes, long liveBytes) {
+    return bytes <= LedgerAccount.FREE_BYTES && liveBytes <= heapBytes * SMALL_REFUSAL_SHARE;
   }
 
   private long estimateLiveBytes(long newBytes) {
     long usedBytes = measureUsedBytes() + newBytes;
-    long boundBytes = Math.min(unreservedBoundBytes + uncheckedBytes.getAndSet(0), usedBytes);
-    unreservedBoundBytes = boundBytes;
+    long addedBytes = uncheckedBytes.getAndSet(0);
+    long boundBytes =
+        unreservedBoundBytes.updateAndGet(bound -> Math.min(bound + addedBytes, usedBytes));
     return Math.min(boundBytes + reservedBytes.get(), usedBytes);
   }
 
