@@ -37,6 +37,12 @@ public final class JvmOptions {
   /** With less memory than this, a concurrent collector would run most of the time. */
   private static final long MIN_CONCURRENT_MIB = 1536;
 
+  /**
+   * A virtual thread that loads a class pins its carrier, and can wait for a monitor whose next
+   * owner is another virtual thread. With one carrier, that deadlocked one start in 300.
+   */
+  private static final int MIN_CARRIER_COUNT = 4;
+
   private static final long SMALL_NODE_MIB = 1000;
   private static final int MAX_WARM_UP_SECONDS = 45;
 
@@ -167,6 +173,7 @@ public final class JvmOptions {
     options.add("--add-opens=java.base/java.lang=ALL-UNNAMED");
     // It also reads the TCP state of its sockets.
     options.add("--add-opens=java.base/sun.nio.ch=ALL-UNNAMED");
+    options.add("-Djdk.virtualThreadScheduler.parallelism=" + Math.max(coreCount, MIN_CARRIER_COUNT));
     // Less inlining halves the time until a node is fully compiled. See journal/tail-latency.md.
     options.addAll(
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=120"));
