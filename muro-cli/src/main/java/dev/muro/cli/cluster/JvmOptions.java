@@ -173,7 +173,8 @@ public final class JvmOptions {
     options.add("--add-opens=java.base/java.lang=ALL-UNNAMED");
     // It also reads the TCP state of its sockets.
     options.add("--add-opens=java.base/sun.nio.ch=ALL-UNNAMED");
-    options.add("-Djdk.virtualThreadScheduler.parallelism=" + Math.max(coreCount, MIN_CARRIER_COUNT));
+    options.add(
+        "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(coreCount, MIN_CARRIER_COUNT));
     // Less inlining halves the time until a node is fully compiled. See journal/tail-latency.md.
     options.addAll(
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=120"));

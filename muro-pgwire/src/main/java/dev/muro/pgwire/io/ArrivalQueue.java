@@ -73,7 +73,11 @@ final class ArrivalQueue {
 
   /** Exact, unlike the count, on which a real-time carrier could spin. */
   boolean hasArrivals() {
-    for (int index = 0; index < backlogs.size(); index++) {
+    return hasArrivalsFrom(0);
+  }
+
+  private boolean hasArrivalsFrom(int priorityIndex) {
+    for (int index = priorityIndex; index < backlogs.size(); index++) {
       if (!backlogs.get(index).arrivals().isEmpty()) {
         return true;
       }
@@ -111,7 +115,7 @@ final class ArrivalQueue {
       Backlog backlog = backlogs.get(index);
       Arrival arrival =
           backlog.detector().isOverloaded()
-              ? pollTimely(backlog.arrivals(), nowNanos)
+              ? pollNewest(index, nowNanos)
               : backlog.arrivals().pollFirst();
       if (arrival != null) {
         runArrival(backlog, arrival, /* isRefused= */ false, nowNanos);
@@ -121,26 +125,40 @@ final class ArrivalQueue {
     return false;
   }
 
-  /** Refuses the oldest overdue request of the lowest shedding priority, if there is one. */
+  /** Refuses the oldest overdue request of the shedding priorities, if there is one. */
   boolean refuseOldest() {
-    for (int index = backlogs.size() - 1; index >= 0; index--) {
+    Backlog oldestBacklog = null;
+    Arrival oldest = null;
+    for (int index = 0; index < backlogs.size(); index++) {
       Backlog backlog = backlogs.get(index);
-      Arrival oldest = backlog.detector().isOverloaded() ? backlog.arrivals().peekFirst() : null;
-      if (oldest != null) {
-        long nowNanos = monotonicNanos.getAsLong();
-        if (oldest.isOverdue(nowNanos) && backlog.arrivals().removeFirstOccurrence(oldest)) {
-          runArrival(backlog, oldest, /* isRefused= */ true, nowNanos);
-          return true;
-        }
+      Arrival first = backlog.detector().isOverloaded() ? backlog.arrivals().peekFirst() : null;
+      if (first != null && (oldest == null || first.arrivalNanos() - oldest.arrivalNanos() <= 0)) {
+        oldestBacklog = backlog;
+        oldest = first;
       }
     }
-    return false;
+    if (oldestBacklog == null || oldest == null) {
+      return false;
+    }
+    long nowNanos = monotonicNanos.getAsLong();
+    boolean isRefused =
+        oldest.isOverdue(nowNanos) && oldestBacklog.arrivals().removeFirstOccurrence(oldest);
+    if (isRefused) {
+      runArrival(oldestBacklog, oldest, /* isRefused= */ true, nowNanos);
+    }
+    return isRefused;
   }
 
-  /** Another thread may take the newest request first; an overdue one then starts instead. */
-  private static @Nullable Arrival pollTimely(Deque<Arrival> arrivals, long nowNanos) {
+  /**
+   * Returns the newest request of a shedding priority. An overdue one starts only in place of a
+   * lower priority's, or if another thread has just taken the newest.
+   */
+  private @Nullable Arrival pollNewest(int priorityIndex, long nowNanos) {
+    Deque<Arrival> arrivals = backlogs.get(priorityIndex).arrivals();
     Arrival newest = arrivals.peekLast();
-    return newest == null || newest.isOverdue(nowNanos) ? null : arrivals.pollLast();
+    return newest == null || (newest.isOverdue(nowNanos) && !hasArrivalsFrom(priorityIndex + 1))
+        ? null
+        : arrivals.pollLast();
   }
 
   private static void runArrival(

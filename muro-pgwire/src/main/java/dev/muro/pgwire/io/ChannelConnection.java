@@ -65,8 +65,6 @@ final class ChannelConnection implements ClientConnection {
   private final AtomicReference<ArrivalQueue.@Nullable Starter> workerStarter =
       new AtomicReference<>();
 
-  private volatile SessionPriority priority = SessionPriority.NORMAL;
-
   /** Whether the loop has refused the arrival that started the running {@link InputJob}. */
   private boolean isArrivalRefused;
 
@@ -181,14 +179,14 @@ final class ChannelConnection implements ClientConnection {
   private boolean startWorkerIfIdle() {
     ArrivalQueue.Starter starter = workerStarter.getAndSet(null);
     if (starter != null) {
-      workers.submitArrival(debt, priority, starter);
+      workers.submitArrival(debt, debt.getPriority(), starter);
     }
     return starter != null;
   }
 
   @Override
   public void setPriority(SessionPriority newPriority) {
-    priority = newPriority;
+    debt.setPriority(newPriority);
   }
 
   @Override
@@ -198,7 +196,7 @@ final class ChannelConnection implements ClientConnection {
     }
     isArrivalRefused = false;
     // A block's first statement can follow its BEGIN much later.
-    return workers.isShedding(priority);
+    return workers.isShedding(debt.getPriority());
   }
 
   @Override

@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Carries the sessions that compute for long. The tasks of open transactions go before the starts
- * of new ones. A virtual thread is not preempted, so a task that has waited too long for the pool
- * gets a platform thread, and the kernel shares the cores. A session has at most one task, which
- * bounds the threads. They end when they are idle.
+ * Carries the sessions that compute for long. Sessions of high priority go first, then other open
+ * transactions, and then new ones. A virtual thread is not preempted, so a task that has waited too
+ * long for the pool gets a platform thread, and the kernel shares the cores. A session has at most
+ * one task, which bounds the threads. They end when they are idle.
  */
 final class LongTaskPool implements Executor {
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -23,9 +23,13 @@ final class LongTaskPool implements Executor {
   private static final Executor TIMER =
       CompletableFuture.delayedExecutor(MAX_WAIT_NANOS, TimeUnit.NANOSECONDS, Runnable::run);
 
+  /** The executors of one pool, in the order in which it serves them. */
+  record Queues(Executor urgent, Executor open, Executor arrivals) {}
+
   private record QueuedTask(Runnable task, long queuedAtNanos) {}
 
   private final Executor pool;
+  private final Queue<QueuedTask> urgentTasks = new ConcurrentLinkedQueue<>();
   private final Queue<QueuedTask> tasks = new ConcurrentLinkedQueue<>();
   private final Queue<QueuedTask> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isCheckScheduled = new AtomicBoolean();
@@ -42,9 +46,9 @@ final class LongTaskPool implements Executor {
     enqueueTask(tasks, task);
   }
 
-  /** As {@link #execute}, for a task that starts a transaction. */
-  void executeArrival(Runnable task) {
-    enqueueTask(arrivals, task);
+  Queues getQueues() {
+    return new Queues(
+        task -> enqueueTask(urgentTasks, task), this, task -> enqueueTask(arrivals, task));
   }
 
   private void enqueueTask(Queue<QueuedTask> queue, Runnable task) {
@@ -54,7 +58,7 @@ final class LongTaskPool implements Executor {
   }
 
   private void runNextTask() {
-    if (!runFirstOf(tasks)) {
+    if (!runFirstOf(urgentTasks) && !runFirstOf(tasks)) {
       lastArrivalNanos = System.nanoTime();
       runFirstOf(arrivals);
     }
@@ -69,7 +73,8 @@ final class LongTaskPool implements Executor {
   }
 
   private void scheduleCheck() {
-    if (!(tasks.isEmpty() && arrivals.isEmpty()) && isCheckScheduled.compareAndSet(false, true)) {
+    if (!(urgentTasks.isEmpty() && tasks.isEmpty() && arrivals.isEmpty())
+        && isCheckScheduled.compareAndSet(false, true)) {
       TIMER.execute(this::startOverdueTasks);
     }
   }
@@ -77,6 +82,7 @@ final class LongTaskPool implements Executor {
   private void startOverdueTasks() {
     isCheckScheduled.set(false);
     scheduleCheck();
+    startThreadsFor(urgentTasks);
     startThreadsFor(tasks);
     // While the pool advances, further transactions would only slow the open ones.
     if (System.nanoTime() - lastArrivalNanos >= MAX_WAIT_NANOS) {

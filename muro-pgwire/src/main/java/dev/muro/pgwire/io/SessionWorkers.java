@@ -5,7 +5,6 @@ import dev.muro.common.resource.SessionPriority;
 import dev.muro.common.resource.Timing;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +21,7 @@ final class SessionWorkers implements AutoCloseable {
   private static final int DELAY_SAMPLING_INTERVAL = 8;
 
   private final SessionLoop loop = new SessionLoop();
-  private final Executor pool;
-  private final Executor arrivalExecutor;
+  private final LongTaskPool.Queues pool;
 
   /** The arrivals of the sessions that compute for long. The pool has a task for each. */
   private final ArrivalQueue poolArrivals = new ArrivalQueue(System::nanoTime);
@@ -36,9 +34,7 @@ final class SessionWorkers implements AutoCloseable {
   /** A lost update only shifts the sampling. */
   private int submittedCount;
 
-  /** {@code arrivalExecutor} runs tasks on {@code pool}, behind its other ones. */
-  SessionWorkers(Executor pool, Executor arrivalExecutor, ResourceControls controls) {
-    this.arrivalExecutor = arrivalExecutor;
+  SessionWorkers(LongTaskPool.Queues pool, ResourceControls controls) {
     this.pool = pool;
     this.controls = controls;
   }
@@ -51,9 +47,10 @@ final class SessionWorkers implements AutoCloseable {
   void submitTask(TimeSliceAccount debt, Runnable task) {
 
     if (debt.isAboveLimit() || closed) {
-      pool.execute(task);
+      (debt.getPriority() == SessionPriority.HIGH ? pool.urgent() : pool.open()).execute(task);
     } else {
       loop.submitSessionTask(
+          debt.getPriority(),
           submittedCount++ % DELAY_SAMPLING_INTERVAL == 0 ? measureDelay(task) : task);
     }
   }
@@ -63,7 +60,8 @@ final class SessionWorkers implements AutoCloseable {
       TimeSliceAccount debt, SessionPriority priority, ArrivalQueue.Starter starter) {
     if (debt.isAboveLimit() || closed) {
       poolArrivals.addArrival(priority, starter);
-      arrivalExecutor.execute(this::runPoolArrival);
+      (priority == SessionPriority.HIGH ? pool.urgent() : pool.arrivals())
+          .execute(this::runPoolArrival);
     } else if (submittedCount++ % DELAY_SAMPLING_INTERVAL != 0) {
       loop.submitArrival(priority, starter);
     } else {
@@ -135,7 +133,7 @@ final class SessionWorkers implements AutoCloseable {
     private volatile @Nullable Runnable job;
 
     Worker(TimeSliceAccount debt, Runnable firstJob) {
-      scheduler = new SessionScheduler(SessionWorkers.this, pool, debt);
+      scheduler = new SessionScheduler(SessionWorkers.this, pool.open(), debt);
       job = firstJob;
     }
 

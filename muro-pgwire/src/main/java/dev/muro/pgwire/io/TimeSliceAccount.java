@@ -1,10 +1,12 @@
 package dev.muro.pgwire.io;
 
+import dev.muro.common.resource.SessionPriority;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Decides from a session's runs, each between two waits, whether it would delay the other sessions
- * of its loop. A lost update affects only that choice. See journal/tail-latency.md.
+ * of its loop. It also has the priority of those runs. A lost update affects only that choice. See
+ * journal/tail-latency.md.
  */
 final class TimeSliceAccount {
   /** CPU time beyond this adds to the debt; a shorter run pays it off. */
@@ -17,6 +19,15 @@ final class TimeSliceAccount {
   private static final int PAYMENT_DIVISOR = 4;
 
   private volatile long debtNanos;
+  private volatile SessionPriority priority = SessionPriority.NORMAL;
+
+  SessionPriority getPriority() {
+    return priority;
+  }
+
+  void setPriority(SessionPriority newPriority) {
+    priority = newPriority;
+  }
 
   boolean isAboveLimit() {
     return debtNanos > LIMIT_NANOS;

@@ -70,6 +70,19 @@ class ArrivalQueueTest {
         .allMatch(answer -> !answer.isRefused() && answer.waitNanos() < 20 * MILLISECOND);
   }
 
+  @Test
+  void highPriorityThatHasShedIsNotStarvedByALowerOne() {
+    highPriorityShare = 1;
+    offerLoad(3 * CAPACITY_PER_MILLISECOND, 4000, 1000);
+    assertThat(queue.isShedding(SessionPriority.HIGH)).isTrue();
+
+    highPriorityShare = 0;
+    offerLoad(3 * CAPACITY_PER_MILLISECOND, 10_000, 1000);
+
+    assertThat(queue.isShedding(SessionPriority.NORMAL)).isTrue();
+    assertThat(queue.isShedding(SessionPriority.HIGH)).isFalse();
+  }
+
   private long countAnswers(boolean isRefused) {
     return answers.stream().filter(answer -> answer.isRefused() == isRefused).count();
   }

@@ -13,7 +13,6 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -28,9 +27,7 @@ final class ChannelConnectionTest {
     Pipe pipe = Pipe.open();
     try (SessionWorkers workers =
             new SessionWorkers(
-                ForkJoinPool.commonPool(),
-                ForkJoinPool.commonPool(),
-                ResourceControls.createUnlimited());
+                new LongTaskPool(2).getQueues(), ResourceControls.createUnlimited());
         Pipe.SourceChannel source = pipe.source();
         Pipe.SinkChannel sink = pipe.sink();
         ServerSocketChannel server =

@@ -34,7 +34,7 @@ class LongTaskPoolTest {
                   };
           Stream.generate(() -> createTask.apply("arrival"))
               .limit(50)
-              .forEach(pool::executeArrival);
+              .forEach(pool.getQueues().arrivals()::execute);
           Stream.generate(() -> createTask.apply("open")).limit(50).forEach(pool::execute);
         });
 
@@ -46,7 +46,7 @@ class LongTaskPoolTest {
   @ValueSource(booleans = {false, true})
   void tasksThatFillThePoolBlockNoOther(boolean areArrivals) throws InterruptedException {
     LongTaskPool longTasks = new LongTaskPool(2);
-    Executor pool = areArrivals ? longTasks::executeArrival : longTasks;
+    Executor pool = areArrivals ? longTasks.getQueues().arrivals() : longTasks;
     CountDownLatch startedTasks = new CountDownLatch(3);
     try {
       for (int count = 0; count < 3; count++) {

@@ -16,7 +16,9 @@ class SessionWorkersTest {
     TimeSliceAccount debt = new TimeSliceAccount();
     debt.raiseAboveLimit();
     try (SessionWorkers workers =
-        new SessionWorkers(poolTasks::add, poolTasks::add, ResourceControls.createUnlimited())) {
+        new SessionWorkers(
+            new LongTaskPool.Queues(poolTasks::add, poolTasks::add, poolTasks::add),
+            ResourceControls.createUnlimited())) {
       for (SessionPriority priority : List.of(SessionPriority.values()).reversed()) {
         workers.submitArrival(debt, priority, (_, _) -> started.add(priority));
       }
