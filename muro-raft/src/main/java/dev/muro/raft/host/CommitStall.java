@@ -34,7 +34,9 @@ final class CommitStall {
   void reportIfEnded(HostedGroup group, MultiRaft host) {
     Leader leader = group.getReplica().getLeaderRole();
     long appliedIndex = group.getAppliedIndex();
-    boolean isWaiting = leader != null && appliedIndex < group.getLastIndex();
+    // The next tick of a quiet group may be deferred, which is no wait for the node loop.
+    boolean isWaiting =
+        leader != null && appliedIndex < group.getLastIndex() && !group.getReplica().isQuiet();
     String description =
         recordTick(
             host.getMonotonicNanos(),
