@@ -163,7 +163,7 @@ final class VoteBoundCollector {
 
   /**
    * A reachable leader gets a whole attempt. It may be serving others meanwhile, and could then
-   * prove no earlier timestamp fresh. So does a group without a leader while all voters are
+   * prove no earlier timestamp fresh. So does a group without a leader while all its voters are
    * reachable: its leader may be changing for a merge, and the merged group could prove nothing
    * either.
    */
@@ -178,7 +178,10 @@ final class VoteBoundCollector {
             && gateway
                 .caller()
                 .isInOutage(
-                    route, node.reachesAllVoters() ? Timeouts.ATTEMPT_NANOS : MARGIN_NANOS));
+                    route,
+                    route.descriptor().voters().stream().allMatch(node::isReachable)
+                        ? Timeouts.ATTEMPT_NANOS
+                        : MARGIN_NANOS));
   }
 
   private List<Span> listUnansweredSpans() {

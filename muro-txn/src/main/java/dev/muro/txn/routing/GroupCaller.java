@@ -234,6 +234,9 @@ public final class GroupCaller {
     /** The failed attempts since {@link #knownLeader} changed or the call made progress. */
     private int failureCount;
 
+    /** Those that were not sent. In the turn through the voters they could skip one for good. */
+    private int skippedCount;
+
     private int heldCount;
 
     /** Whether the last retry was left to another call to the group. */
@@ -344,12 +347,13 @@ public final class GroupCaller {
         failureCount = 0;
       }
       if (failureCount < LEADER_RETRY_COUNT && node.isReachable(route.leader())) {
+        skippedCount = 0;
         return route.leader();
       }
       // The other voters know of a new leader before the announcement may arrive here.
       List<NodeId> voters = route.descriptor().voters().stream().filter(node::isReachable).toList();
       return silentPeers.chooseVoter(
-          voters, route.leader(), failureCount, node.getMonotonicNanos());
+          voters, route.leader(), Math.abs(failureCount - skippedCount), node.getMonotonicNanos());
     }
 
     private void handleResponse(NodeId peer, @Nullable Response response) {
@@ -521,6 +525,7 @@ public final class GroupCaller {
         callback.accept(new Response.WrongGroup(List.of()));
       } else if (maySkip && !outages.tryAcquireRetry(request.group(), node.getMonotonicNanos())) {
         hasSkippedAttempt = true;
+        skippedCount++;
         failureCount++;
         recordFailure();
         retryAfterBackoff();

@@ -34,20 +34,19 @@ final class SilentPeers {
   }
 
   /**
-   * Returns the target of the attempt after {@code failureCount} failures: each of {@code voters}
-   * in turn, or null if there is none. A turn through dozens would outlast the call, so {@code
-   * leader}, which may only have lacked its lease, gets every third attempt.
+   * Returns the target of attempt number {@code turn}: each of {@code voters} in turn, or null if
+   * there is none. A turn through dozens would outlast the call, so {@code leader}, which may only
+   * have lacked its lease, gets every third attempt.
    */
-  @Nullable NodeId chooseVoter(
-      List<NodeId> voters, NodeId leader, int failureCount, long nowNanos) {
+  @Nullable NodeId chooseVoter(List<NodeId> voters, NodeId leader, int turn, long nowNanos) {
     List<NodeId> candidates = selectAnswering(voters, leader, nowNanos);
     if (candidates.size() > LEADER_ATTEMPT_INTERVAL
-        && failureCount % LEADER_ATTEMPT_INTERVAL == 1
+        && turn % LEADER_ATTEMPT_INTERVAL == 1
         && candidates.contains(leader)
         && !isSilent(leader, nowNanos)) {
       return leader;
     }
-    return candidates.isEmpty() ? null : candidates.get(failureCount % candidates.size());
+    return candidates.isEmpty() ? null : candidates.get(turn % candidates.size());
   }
 
   /**
