@@ -49,9 +49,11 @@ public final class AttachedTables {
         || !catalog.listChildren(table).isEmpty()
         || IntStream.range(0, table.columns().size())
             .anyMatch(column -> catalog.findOwnedSequence(name, column).isPresent())
-        || TablePlacement.findOwn(catalog, name).isPresent()) {
+        || TablePlacement.findOwn(catalog, name).isPresent()
+        || catalog.listObjects(Publication.class).stream()
+            .anyMatch(publication -> publication.findColumnList(name) != null)) {
       throw Partitions.createUnsupportedError(
-          "a partition with a key, trigger, sequence, child table or placement constraint of its own");
+          "a partition with a key, trigger, sequence, child table, placement constraint or published column list of its own");
     }
     return Views.dropDefinitions(
             RowTypes.dropRoutines(catalog, List.of(table), false), List.of(name), false)
@@ -94,6 +96,9 @@ public final class AttachedTables {
     }
     if (!table.columns().get(source).type().equals(expected.type())) {
       throw createMismatch(table, expected.name(), "has another type than in the parent");
+    }
+    if (expected.isGenerated() || table.columns().get(source).isGenerated()) {
+      throw Partitions.createUnsupportedError("attaching a table with a generated column");
     }
     if (expected.notNull() && !table.columns().get(source).notNull()) {
       throw createMismatch(table, expected.name(), "must be marked NOT NULL");

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A column of a table.
  *
+ * @param defaultValue for a generated column, a marked expression over the row; see {@link
+ *     GeneratedColumns}
  * @param hidden whether statements can't name it: it is dropped, still being added, or the
  *     generated key of a table without a primary key
  */
@@ -28,6 +30,10 @@ public record ColumnDescriptor(
     return !hidden || !(name.isEmpty() || equals(GENERATED_KEY));
   }
 
+  public boolean isGenerated() {
+    return defaultValue != null && GeneratedColumns.findExpression(defaultValue) != null;
+  }
+
   public ColumnDescriptor withNotNull(boolean isNotNull) {
     return new ColumnDescriptor(name, type, isNotNull, defaultValue, hidden);
   }
@@ -35,7 +41,7 @@ public record ColumnDescriptor(
   /** Returns the value where a statement gives none: the default, that of the domain, or NULL. */
   public Expression buildOmittedValue() {
     if (defaultValue != null) {
-      return defaultValue;
+      return isGenerated() ? Expression.Constant.of(null, type) : defaultValue;
     }
     Expression nullValue = Expression.Constant.of(null, type.toBaseType());
     return type.domain() == null || !type.isDomain() || hidden
@@ -49,6 +55,9 @@ public record ColumnDescriptor(
    * rows.
    */
   public ColumnDescriptor toDroppedForm() {
+    if (isGenerated()) {
+      return new ColumnDescriptor(name, type.toBaseType(), false, null, true);
+    }
     if (!type.containsDomain()) {
       return new ColumnDescriptor(name, type, false, defaultValue, true);
     }

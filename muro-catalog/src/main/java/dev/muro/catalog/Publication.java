@@ -1,8 +1,14 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of tables whose changes a consumer can request. A relation here is a table or a partition.
@@ -20,8 +26,16 @@ public record Publication(
     TRUNCATE
   }
 
-  /** The relations that FOR names, directly or through their schemas. */
-  public record Members(boolean isAllTables, List<String> schemas, List<String> relationNames) {}
+  /**
+   * The relations that FOR names, directly or through their schemas.
+   *
+   * @param columnsByRelation the ascending column indexes of the relations with a column list
+   */
+  public record Members(
+      boolean isAllTables,
+      List<String> schemas,
+      List<String> relationNames,
+      @AddedField Map<String, List<Integer>> columnsByRelation) {}
 
   public static Optional<Publication> find(Catalog catalog, String name) {
     return catalog.listObjects(Publication.class).stream()
@@ -61,6 +75,30 @@ public record Publication(
                     : listLeafNames(table).stream()
                         .flatMap(leaf -> findPublishedName(catalog, leaf).stream()))
         .toList();
+  }
+
+  /** Returns the column list of the relation {@code publishedName}, or null if it has none. */
+  public @Nullable List<Integer> findColumnList(String publishedName) {
+    return members.columnsByRelation.get(publishedName);
+  }
+
+  /** Returns this publication without the listed relation {@code relationName}. */
+  public Publication removeRelation(String relationName) {
+    return mapRelations(names -> names.filter(other -> !other.equals(relationName)));
+  }
+
+  /** Renames or removes the listed relations. {@code mapper} must treat each name by itself. */
+  Publication mapRelations(UnaryOperator<Stream<String>> mapper) {
+    Map<String, List<Integer>> columns = new LinkedHashMap<>();
+    members.columnsByRelation.forEach(
+        (oldName, list) ->
+            mapper.apply(Stream.of(oldName)).forEach(newName -> columns.put(newName, list)));
+    return withMembers(
+        new Members(
+            members.isAllTables,
+            members.schemas,
+            mapper.apply(members.relationNames.stream()).toList(),
+            Collections.unmodifiableMap(columns)));
   }
 
   private boolean hasMember(Catalog catalog, String relationName) {

@@ -5,6 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ public final class PublishedTables {
     Partitioning.Partition restriction = TablePartition.findRestriction(table);
     for (String leaf :
         restriction == null ? Publication.listLeafNames(table) : List.of(restriction.name())) {
+      listPublications(catalog, leaf)
+          .filter(publication -> publication.operations().contains(operation))
+          .forEach(publication -> checkColumnList(catalog, table, leaf, publication));
       if (ReplicaIdentity.find(catalog, leaf).listColumns(table).isEmpty()
           && listPublications(catalog, leaf)
               .anyMatch(publication -> publication.operations().contains(operation))) {
@@ -36,6 +40,21 @@ public final class PublishedTables {
                     leaf,
                     operation.name().toLowerCase(Locale.ROOT)));
       }
+    }
+  }
+
+  private static void checkColumnList(
+      Catalog catalog, TableDescriptor table, String leaf, Publication publication) {
+    List<Integer> columns =
+        publication.findColumnList(publication.findPublishedName(catalog, leaf).orElseThrow());
+    ReplicaIdentity identity = ReplicaIdentity.find(catalog, leaf);
+    if (columns != null
+        && (identity.kind() == ReplicaIdentity.Kind.FULL
+            || !columns.containsAll(identity.listColumns(table)))) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "cannot change the rows of table \"%s\": the column list of publication \"%s\" does not cover the replica identity"
+              .formatted(leaf, publication.name()));
     }
   }
 
@@ -53,6 +72,8 @@ public final class PublishedTables {
                             List.of(
                                 publication.name(),
                                 publication.operations(),
+                                Optional.ofNullable(publication.findColumnList(leaf)),
+                                Optional.ofNullable(publication.findColumnList(table.name())),
                                 ReplicaIdentity.find(catalog, leaf))))
         .toList();
   }
@@ -104,13 +125,14 @@ public final class PublishedTables {
         catalog,
         object ->
             object instanceof Publication publication
-                ? publication.withMembers(
-                    new Publication.Members(
-                        publication.members().isAllTables(),
-                        schemaMapper.apply(publication.members().schemas().stream()).toList(),
-                        relationMapper
-                            .apply(publication.members().relationNames().stream())
-                            .toList()))
+                ? publication
+                    .withMembers(
+                        new Publication.Members(
+                            publication.members().isAllTables(),
+                            schemaMapper.apply(publication.members().schemas().stream()).toList(),
+                            publication.members().relationNames(),
+                            publication.members().columnsByRelation()))
+                    .mapRelations(relationMapper)
                 : object);
   }
 }

@@ -47,9 +47,10 @@ public final class Rewrites {
         // A value that its domain rejects is an error only if the table has a row.
         if (value != null
             && !(value instanceof Expression.DomainCheck)
+            && !added.isGenerated()
             && Expressions.getVolatility(value) != Volatility.VOLATILE) {
           value = Expression.Constant.of(Expressions.evaluate(value, evaluation), value.type());
-        } else if (value != null) {
+        } else if (value != null && !added.isGenerated()) {
           value = Expressions.foldConstants(value, evaluation);
         }
         columns.add(ColumnDescriptor.createPlaceholder(added.type(), value));

@@ -24,13 +24,15 @@ import java.util.stream.Stream;
  * @param moveTriggers those of them that fire only if an UPDATE moves a row to another partition
  * @param incomingKeys the enabled foreign keys whose referenced values the change may remove, in
  *     firing order
+ * @param generatesColumns whether the generated columns are computed, after the BEFORE triggers
  */
 public record TriggeredActions(
     TableDescriptor table,
     Event event,
     List<TriggerDescriptor> triggers,
     List<TriggerDescriptor> moveTriggers,
-    List<Reference> incomingKeys) {
+    List<Reference> incomingKeys,
+    boolean generatesColumns) {
   /**
    * A foreign key of {@code source}. If its {@code action} changes rows, it deletes them or assigns
    * {@code assignedColumns}.
@@ -69,9 +71,12 @@ public record TriggeredActions(
     }
   }
 
-  /** Returns the actions of {@code event}; {@code assignedColumns} are the targets of an UPDATE. */
+  /**
+   * Returns the actions of {@code event}; {@code targets} are the columns that an UPDATE assigns.
+   */
   public static TriggeredActions find(
-      Catalog catalog, TableDescriptor table, Event event, Collection<Integer> assignedColumns) {
+      Catalog catalog, TableDescriptor table, Event event, Collection<Integer> targets) {
+    Collection<Integer> assignedColumns = GeneratedColumns.addReaders(table, targets);
     // A statement that names a partition fires none of its table's statement triggers.
     boolean namesPartition = TablePartition.findRestriction(table) != null;
     List<TriggerDescriptor> candidates = Triggers.listTriggers(catalog, table.name());
@@ -114,7 +119,16 @@ public record TriggeredActions(
     }
     references.sort(
         Comparator.comparingLong(reference -> reference.key().getRules().creationNumber()));
-    return new TriggeredActions(table, event, allTriggers, moveTriggers, List.copyOf(references));
+    boolean generatesColumns =
+        GeneratedColumns.listColumns(table).stream()
+            .anyMatch(
+                column ->
+                    event == Event.INSERT
+                        || (event == Event.UPDATE
+                            && (assignedColumns.contains(column)
+                                || hasBeforeRowTrigger(allTriggers))));
+    return new TriggeredActions(
+        table, event, allTriggers, moveTriggers, List.copyOf(references), generatesColumns);
   }
 
   /** Returns the actions of every INSERT, UPDATE and DELETE of {@code table}. */
@@ -146,7 +160,7 @@ public record TriggeredActions(
   }
 
   public boolean isEmpty() {
-    return triggers.isEmpty() && references().isEmpty();
+    return triggers.isEmpty() && references().isEmpty() && !generatesColumns;
   }
 
   /** Returns whether a trigger can skip a row, or change any of its columns. */

@@ -21,6 +21,7 @@ public enum ClusterFeature {
   COMMAND_BATCHES(10, "log entries with several commands"),
   STANDBY_MIRRORS(10, "mirrors of a follower"),
   WARM_UP_STATUS(10, "the warm-up in a node's status"),
+  GENERATED_COLUMNS(10, "a generated column"),
   CHECK_ROUTINES(10, "a user-defined function in a check"),
   READ_GUARDS(10, "guards for the reads of transaction blocks"),
   FIXED_SIZE_GROUP_UPDATES(10, "updates of a column group without a lock on the row"),

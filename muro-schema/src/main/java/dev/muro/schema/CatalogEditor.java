@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Constraints;
 import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
@@ -55,6 +56,7 @@ record CatalogEditor(
     long oidSalt) {
   RewriteTarget applyChange(BoundStatement.SchemaChange change) {
     Catalog edited = editCatalog(change);
+    edited.tables().values().forEach(GeneratedColumns::checkTable);
     return new RewriteTarget(
         ObjectIdentifiers.assignOtherOids(catalog, edited, oidSalt),
         change instanceof BoundStatement.AlterTable alter ? alter.fillValues() : Map.of());

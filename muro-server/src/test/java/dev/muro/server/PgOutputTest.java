@@ -144,6 +144,19 @@ class PgOutputTest {
             ALTER TABLE t ADD PRIMARY KEY (a)
             DELETE FROM t
             """,
+        TABLE
+            + """
+            ALTER TABLE t ADD secret text DEFAULT 's', ADD twice int GENERATED ALWAYS AS (2 * a) STORED
+            M: ALTER TABLE t SET (column_groups = 'secret; b')
+            ALTER PUBLICATION p ADD TABLE t (id, a, b)
+            --
+            """
+            + WRITES,
+        TABLE
+            + full
+            + "ALTER TABLE t ADD twice int GENERATED ALWAYS AS (2 * a) STORED\n"
+            + publication
+            + WRITES,
         PARTITIONS + publication + PARTITION_WRITES,
         PARTITIONS
             + "ALTER PUBLICATION p SET (publish_via_partition_root)\n"

@@ -14,7 +14,7 @@ class PublicationTest extends RoundTripTestBase {
     assertProbesSurviveDumps(
         programs,
         "publications.sql",
-        "DROP SCHEMA north CASCADE; DROP PUBLICATION listed, rooted, idle",
+        "DROP SCHEMA north CASCADE; DROP PUBLICATION listed, rooted, idle, narrow",
         "--no-owner");
     assertThat(
             programs.runProgram("psql", cluster.getSqlPort(0), "\\dRp+\n\\d north.accounts", "-X"))
@@ -22,8 +22,7 @@ class PublicationTest extends RoundTripTestBase {
   }
 
   @Test
-  void columnListsAndRowFiltersAreRefused() {
-    assertThat(muro.runRequest("CREATE PUBLICATION partial FOR TABLE t (a)")).contains("0A000");
+  void rowFilterIsRefused() {
     assertThat(muro.runRequest("CREATE PUBLICATION partial FOR TABLE t WHERE (a > 1)"))
         .contains("0A000");
   }

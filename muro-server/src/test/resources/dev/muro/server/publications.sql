@@ -15,6 +15,8 @@ ALTER TABLE north.events REPLICA IDENTITY FULL
 CREATE PUBLICATION listed FOR TABLE north.accounts, ONLY north.postings, north.notes WITH (publish = 'insert, update')
 CREATE PUBLICATION rooted FOR TABLES IN SCHEMA north WITH (publish_via_partition_root, publish = 'insert')
 CREATE PUBLICATION idle
+CREATE TABLE north.documents (id int PRIMARY KEY, title text, body text)
+CREATE PUBLICATION narrow FOR TABLE north.documents (title, id)
 # Probes
 SELECT pubname, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, pubviaroot FROM pg_publication ORDER BY 1
 SELECT * FROM pg_publication_tables ORDER BY 1, 2, 3
@@ -61,3 +63,15 @@ CREATE ROLE clerk; ALTER PUBLICATION idle OWNER TO clerk; DROP ROLE clerk
 CREATE ROLE clerk; ALTER PUBLICATION idle OWNER TO clerk; ALTER PUBLICATION idle RENAME TO other; SELECT pg_get_userbyid(pubowner) FROM pg_publication WHERE pubname = 'other'
 CREATE ROLE clerk; GRANT USAGE ON SCHEMA north TO clerk; ALTER PUBLICATION idle OWNER TO clerk; SET LOCAL ROLE clerk; ALTER PUBLICATION idle ADD TABLE north.notes
 CREATE ROLE clerk; ALTER PUBLICATION idle OWNER TO clerk; SET LOCAL ROLE clerk; ALTER PUBLICATION idle ADD TABLES IN SCHEMA north
+SELECT prattrs, attrs FROM pg_publication_rel, pg_get_publication_tables('narrow') WHERE prattrs IS NOT NULL
+ALTER PUBLICATION narrow SET TABLE north.documents (title); INSERT INTO north.documents VALUES (1); DELETE FROM north.documents
+ALTER TABLE north.documents REPLICA IDENTITY FULL; UPDATE north.documents SET body = ''
+ALTER PUBLICATION narrow SET TABLE north.documents (absent)
+ALTER PUBLICATION narrow SET TABLE north.documents (id, id)
+ALTER PUBLICATION narrow SET TABLE north.documents (id), north.documents
+ALTER PUBLICATION narrow DROP TABLE north.documents (id)
+ALTER PUBLICATION narrow ADD TABLE north.postings (day)
+ALTER PUBLICATION narrow ADD TABLES IN SCHEMA north
+ALTER PUBLICATION narrow ADD TABLE north.january (day); ALTER TABLE north.documents RENAME TO files; ALTER TABLE north.files RENAME title TO name; ALTER TABLE north.files DROP body; SELECT * FROM pg_publication_tables WHERE pubname = 'narrow' ORDER BY 3
+ALTER TABLE north.documents DROP title
+ALTER TABLE north.documents DROP title CASCADE; SELECT count(*) FROM pg_publication_tables WHERE pubname = 'narrow'

@@ -12,7 +12,7 @@ public enum BaseTable {
   RELATIONS(
       "oid oid, relname name, relkind char, reltype oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text, relowner oid, relacl text[], relam oid"),
   COLUMNS(
-      "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text, attacl text[], base_type_oid oid, base_type_modifier int4, domain_oid oid"),
+      "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text, attacl text[], base_type_oid oid, base_type_modifier int4, domain_oid oid, attgenerated char"),
   INDEXES(
       "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool, classes oid[], column_texts text[]"),
   CONSTRAINTS(
@@ -47,9 +47,9 @@ public enum BaseTable {
   PARTITIONS("inhrelid oid, inhparent oid"),
   PUBLICATIONS(
       "oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool, pubtruncate bool, pubviaroot bool"),
-  PUBLICATION_RELATIONS("oid oid, prpubid oid, prrelid oid"),
+  PUBLICATION_RELATIONS("oid oid, prpubid oid, prrelid oid, attnums int2[]"),
   PUBLICATION_SCHEMAS("oid oid, pnpubid oid, pnnspid oid"),
-  PUBLISHED_TABLES("pubname name, relid oid"),
+  PUBLISHED_TABLES("pubname name, relid oid, attnums int2[]"),
   REPLICA_IDENTITIES("relid oid, code char, index_oid oid");
 
   private final String columns;

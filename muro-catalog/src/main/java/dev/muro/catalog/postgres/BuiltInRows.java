@@ -275,7 +275,8 @@ public final class BuiltInRows {
           null,
           type.getOid(),
           type.getTypeModifier(),
-          0);
+          0,
+          "");
     }
   }
 

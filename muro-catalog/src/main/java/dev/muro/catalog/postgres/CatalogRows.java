@@ -225,6 +225,7 @@ final class CatalogRows {
             oid,
             table.computeColumnNumber(index),
             column,
+            definitions.formatDefault(table, column),
             column.defaultValue() == null
                 ? SequenceDescriptor.Identity.NONE
                 : catalog.getIdentity(table.name(), index),
@@ -271,6 +272,7 @@ final class CatalogRows {
       long relationOid,
       int columnNumber,
       ColumnDescriptor column,
+      @Nullable String defaultText,
       SequenceDescriptor.Identity identity,
       @Nullable SqlArray acl) {
     String identityCode =
@@ -290,13 +292,12 @@ final class CatalogRows {
         type.kind().getLengthBytes(),
         column.notNull(),
         identityCode,
-        column.defaultValue() == null || !identityCode.isEmpty()
-            ? null
-            : definitions.formatDefault(column.defaultValue()),
+        identityCode.isEmpty() ? defaultText : null,
         acl,
         getTypeOid(type.isDomain() ? type.toBaseType() : type),
         type.getTypeModifier(),
-        type.isDomain() ? getTypeOid(type) : 0);
+        type.isDomain() ? getTypeOid(type) : 0,
+        column.isGenerated() ? "s" : "");
   }
 
   /** A dropped column has the type 0. pg_dump fails on a gap in the column numbers. */
@@ -316,7 +317,8 @@ final class CatalogRows {
         null,
         0,
         -1,
-        0);
+        0,
+        "");
   }
 
   void addPlainColumn(
@@ -325,6 +327,7 @@ final class CatalogRows {
         relationOid,
         index + 1,
         new ColumnDescriptor(name, type, false, null, false),
+        null,
         SequenceDescriptor.Identity.NONE,
         acl);
   }

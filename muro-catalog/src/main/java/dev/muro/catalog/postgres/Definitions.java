@@ -1,7 +1,9 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKeyRules;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.ReferentialAction;
@@ -461,6 +463,17 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   /** Tools recognize serial columns and string defaults by PostgreSQL's exact text. */
+  @Nullable String formatDefault(TableDescriptor table, ColumnDescriptor column) {
+    Expression value = column.defaultValue();
+    if (value == null) {
+      return null;
+    }
+    Expression generation = GeneratedColumns.findExpression(value);
+    return generation == null
+        ? formatDefault(value)
+        : formatExpression(table, removeImplicitCast(generation));
+  }
+
   String formatDefault(Expression defaultValue) {
     Expression value = removeImplicitCast(defaultValue);
     return value instanceof Expression.Constant constant

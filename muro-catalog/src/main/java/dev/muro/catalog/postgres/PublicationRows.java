@@ -6,7 +6,11 @@ import dev.muro.catalog.Partitions;
 import dev.muro.catalog.Publication;
 import dev.muro.catalog.Publication.Operation;
 import dev.muro.catalog.ReplicaIdentity;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.types.SqlArray;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Adds to {@code rows} the publications and replica identities of {@code catalog}. */
 record PublicationRows(
@@ -34,7 +38,8 @@ record PublicationRows(
           BaseTable.PUBLICATION_RELATIONS,
           oids.assignOid(oid + " relation " + name),
           oid,
-          rows.getRelationOid(name));
+          rows.getRelationOid(name),
+          listColumnNumbers(publication, name));
     }
     for (String name : publication.members().schemas()) {
       rows.addRow(
@@ -44,8 +49,22 @@ record PublicationRows(
           rows.getSchemaOid(name));
     }
     for (String name : publication.listPublishedNames(catalog)) {
-      rows.addRow(BaseTable.PUBLISHED_TABLES, publication.name(), rows.getRelationOid(name));
+      rows.addRow(
+          BaseTable.PUBLISHED_TABLES,
+          publication.name(),
+          rows.getRelationOid(name),
+          listColumnNumbers(publication, name));
     }
+  }
+
+  private @Nullable SqlArray listColumnNumbers(Publication publication, String relationName) {
+    List<Integer> columns = publication.findColumnList(relationName);
+    if (columns == null) {
+      return null;
+    }
+    TableDescriptor table = Partitions.describeRelation(catalog, relationName);
+    return SqlArray.of(
+        columns.stream().map(index -> (long) table.computeColumnNumber(index)).toList());
   }
 
   private void addIdentity(ReplicaIdentity identity) {

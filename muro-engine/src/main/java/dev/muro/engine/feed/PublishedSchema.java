@@ -6,12 +6,17 @@ import dev.muro.catalog.Partitioning;
 import dev.muro.catalog.Publication;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Where one catalog stores the rows of each table and partition, and how they are published. */
@@ -102,12 +107,51 @@ final class PublishedSchema {
     }
     Target target = targetsByName.get(name);
     if (target == null || !target.operations().equals(operations)) {
-      Relation relation = Relation.describe(catalog, table, name, oids.getRelationOid(name));
+      Relation relation =
+          Relation.describe(
+              catalog,
+              table,
+              name,
+              oids.getRelationOid(name),
+              selectColumns(table, leafName, name, publications));
       target = new Target(targets.size(), relation, table, operations);
       targets.add(target);
       targetsByName.put(name, target);
     }
     targetsByLeafOid.put(oids.getRelationOid(leafName), target);
+  }
+
+  /**
+   * Returns the columns that all publications of {@code publishedName} send, or fails with 0A000.
+   */
+  private List<Integer> selectColumns(
+      TableDescriptor table,
+      String leafName,
+      String publishedName,
+      List<Publication> publications) {
+    List<Integer> allColumns =
+        IntStream.range(0, table.columns().size())
+            .filter(
+                index ->
+                    !table.columns().get(index).hidden()
+                        && !table.columns().get(index).isGenerated())
+            .boxed()
+            .toList();
+    List<List<Integer>> lists =
+        publications.stream()
+            .filter(
+                each ->
+                    each.findPublishedName(catalog, leafName).equals(Optional.of(publishedName)))
+            .map(each -> Objects.requireNonNullElse(each.findColumnList(publishedName), allColumns))
+            .distinct()
+            .toList();
+    if (lists.size() > 1) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot use different column lists for table \"%s\" in different publications"
+              .formatted(publishedName));
+    }
+    return lists.getFirst();
   }
 
   Catalog getCatalog() {

@@ -15,23 +15,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table or partition as a consumer knows it.
  *
- * @param columns the visible ones
+ * @param columns the published ones
  */
 public record Relation(
     long oid, String schema, String name, ReplicaIdentity.Kind identity, List<Column> columns) {
   /** A column, whose value is at {@code index} of a row. */
   public record Column(String name, SqlType type, int index, boolean isKey) {}
 
-  /** Describes the relation {@code storedName}, whose rows {@code table} stores. */
-  static Relation describe(Catalog catalog, TableDescriptor table, String storedName, long oid) {
+  /**
+   * Describes the {@code publishedColumns} of {@code storedName}, whose rows {@code table} stores.
+   */
+  static Relation describe(
+      Catalog catalog,
+      TableDescriptor table,
+      String storedName,
+      long oid,
+      List<Integer> publishedColumns) {
     ReplicaIdentity identity = ReplicaIdentity.find(catalog, storedName);
     List<Integer> keyColumns = identity.listColumns(table);
     List<Column> columns = new ArrayList<>();
-    for (int index = 0; index < table.columns().size(); index++) {
+    for (int index : publishedColumns) {
       ColumnDescriptor column = table.columns().get(index);
-      if (!column.hidden()) {
-        columns.add(new Column(column.name(), column.type(), index, keyColumns.contains(index)));
-      }
+      columns.add(new Column(column.name(), column.type(), index, keyColumns.contains(index)));
     }
     NameString name = Schemas.splitName(catalog, storedName);
     return new Relation(

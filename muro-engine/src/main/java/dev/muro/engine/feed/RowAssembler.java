@@ -63,7 +63,7 @@ final class RowAssembler {
       for (int group = 0; group < source.keySpaceIds().size(); group++) {
         int keySpaceId = source.keySpaceIds().get(group);
         partsByKeySpace.put(keySpaceId, new Part(source, group));
-        if (group == 0 || !areReplaced) {
+        if (group == 0 || (!areReplaced && source.needsGroup(group))) {
           spans.add(StorageKeys.createSpan(keySpaceId));
         }
       }
@@ -86,7 +86,7 @@ final class RowAssembler {
     rows.forEach(
         (key, row) -> {
           for (int group = 0; group < row.parts.length; group++) {
-            if (row.parts[group] == null) {
+            if (row.parts[group] == null && row.source.needsGroup(group)) {
               missingKeys.add(Span.ofKey(translateKey(key, row.source, group)));
               row.missingCount++;
             }

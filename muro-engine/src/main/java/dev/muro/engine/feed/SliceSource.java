@@ -20,11 +20,20 @@ record SliceSource(List<Integer> keySpaceIds, @Nullable Decoder before, @Nullabl
     return before == null || after == null;
   }
 
+  /** Returns whether the column group {@code group} must be read. */
+  boolean needsGroup(int group) {
+    return (before != null && before.neededGroups.get(group))
+        || (after != null && after.neededGroups.get(group));
+  }
+
   /** Turns the values of the parts of {@code slice} into rows of the table of {@code target}. */
   static final class Decoder {
     private final PublishedSchema.Slice slice;
     private final PublishedSchema.Target target;
     private final BitSet[] projections;
+
+    /** Those with a key or a published column. */
+    private final BitSet neededGroups;
 
     /** For each column of the target, that of an attached or detached table, or -1. */
     private final @Nullable List<Integer> sourceColumns;
@@ -43,6 +52,14 @@ record SliceSource(List<Integer> keySpaceIds, @Nullable Decoder before, @Nullabl
                   .map(name -> name.isEmpty() ? -1 : names.indexOf(name))
                   .toList()
               : null;
+      List<Integer> publishedColumns =
+          target.relation().columns().stream()
+              .map(
+                  column ->
+                      sourceColumns == null ? column.index() : sourceColumns.get(column.index()))
+              .filter(column -> column >= 0)
+              .toList();
+      neededGroups = toBitSet(slice.table().layout().listGroups(toBitSet(publishedColumns)));
     }
 
     private static BitSet toBitSet(List<Integer> columns) {

@@ -1,13 +1,21 @@
 package dev.muro.exec.modify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlArray;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +43,9 @@ final class CompiledActions {
   final int[] visibleColumns;
 
   private final List<String> fieldNames;
+
+  /** By column. Empty unless the event computes the generated columns. */
+  private final Map<Integer, Evaluator> generators = new LinkedHashMap<>(0);
 
   CompiledActions(Catalog catalog, TriggeredActions definition) {
     this.definition = definition;
@@ -72,6 +83,26 @@ final class CompiledActions {
     this.visibleColumns =
         IntStream.range(0, columns.size()).filter(index -> !columns.get(index).hidden()).toArray();
     this.fieldNames = RowTypes.describeRow(definition.table()).listFieldNames();
+    if (definition.generatesColumns()) {
+      for (int column : GeneratedColumns.listColumns(definition.table())) {
+        generators.put(
+            column, ExpressionCompiler.compile(requireNonNull(columns.get(column).defaultValue())));
+      }
+    }
+  }
+
+  /** Returns whether a new row can differ from what the statement has assigned. */
+  boolean changesNewRows() {
+    return !beforeRow.isEmpty() || !generators.isEmpty();
+  }
+
+  /** Makes the generated columns of {@code row} NULL, as BEFORE triggers see them. */
+  void clearGeneratedColumns(@Nullable Object[] row) {
+    generators.keySet().forEach(column -> row[column] = null);
+  }
+
+  void computeGeneratedColumns(@Nullable Object[] row, EvaluationContext evaluation) {
+    generators.forEach((column, generator) -> row[column] = generator.evaluate(row, evaluation));
   }
 
   boolean hasBeforeTriggers() {

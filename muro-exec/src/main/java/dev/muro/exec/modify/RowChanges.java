@@ -89,7 +89,7 @@ public final class RowChanges {
     this.assignedColumns =
         assignedColumns.length > 0
                 && replacementEvents != null
-                && !replacementEvents.getActions().beforeRow.isEmpty()
+                && replacementEvents.getActions().changesNewRows()
             ? replacementEvents.getActions().visibleColumns
             : assignedColumns;
     this.returning = returning;

@@ -62,6 +62,9 @@ final class RowEvents {
    */
   boolean fireBeforeTriggers(
       @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    if (newRow != null) {
+      actions.clearGeneratedColumns(newRow);
+    }
     if (!callBeforeTriggers(actions.definition.event(), oldRow, newRow)) {
       return false;
     }
@@ -77,6 +80,9 @@ final class RowEvents {
     }
     if (oldRow != null) {
       queue.checkUnchanged(actions.definition.table(), oldRow);
+    }
+    if (newRow != null) {
+      actions.computeGeneratedColumns(newRow, evaluation);
     }
     return true;
   }

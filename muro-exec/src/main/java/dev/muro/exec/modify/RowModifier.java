@@ -96,8 +96,10 @@ public final class RowModifier {
             : null;
     this.hasBeforeTriggers =
         actions.stream()
-            .flatMap(each -> each.triggers().stream())
-            .anyMatch(TriggerDescriptor::isBefore);
+            .anyMatch(
+                each ->
+                    each.generatesColumns()
+                        || each.triggers().stream().anyMatch(TriggerDescriptor::isBefore));
     this.hasTriggeredActions = actions.stream().anyMatch(each -> !each.isEmpty());
     this.table = modification.table();
     this.loadedColumns = loadedColumns;
@@ -158,6 +160,7 @@ public final class RowModifier {
         .orElse(null);
   }
 
+  /** Generated columns count as such triggers. */
   public boolean hasBeforeTriggers() {
     return hasBeforeTriggers;
   }
@@ -204,7 +207,7 @@ public final class RowModifier {
   private boolean mayChangeAnyColumn() {
     return assignedColumns.length > 0
         && replacementActions != null
-        && !replacementActions.beforeRow.isEmpty();
+        && replacementActions.changesNewRows();
   }
 
   public TableDescriptor getTable() {

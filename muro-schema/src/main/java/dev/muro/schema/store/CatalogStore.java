@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.DataRemoval;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SequenceDescriptor;
@@ -316,6 +317,11 @@ public final class CatalogStore {
     if (AccessControl.of(changed.catalog()).roles().values().stream()
         .anyMatch(role -> role.priority() != null)) {
       topology.requireActive(ClusterFeature.ROLE_PRIORITIES);
+    }
+    if (!topology.isActive(ClusterFeature.GENERATED_COLUMNS)
+        && changed.catalog().tables().values().stream()
+            .anyMatch(table -> !GeneratedColumns.listColumns(table).isEmpty())) {
+      topology.requireActive(ClusterFeature.GENERATED_COLUMNS);
     }
     if (!topology.isActive(ClusterFeature.CHECK_ROUTINES)
         && changed.catalog().tables().values().stream().anyMatch(CheckConstraint::callsRoutine)) {

@@ -6,7 +6,10 @@ import java.util.Map;
 /** A statement about publications. Its permissions are checked while it is applied. */
 public sealed interface PublicationChange extends AccessChange.Replication {
   /** The objects after FOR, ADD, SET or DROP. */
-  record Members(boolean isAllTables, List<String> schemas, List<QualifiedName> tables) {}
+  record Members(boolean isAllTables, List<String> schemas, List<Table> tables) {}
+
+  /** A table, whose {@code columns} are empty without a column list. */
+  record Table(QualifiedName name, List<String> columns) {}
 
   /** How ALTER PUBLICATION changes the members. */
   enum Action {

@@ -105,7 +105,31 @@ public sealed interface Statement {
       implements Statement {}
 
   /** COPY TO STDOUT of the rows of {@code source}. */
-  record CopyTo(Statement source, CopyOptions options) implements Statement {}
+  record CopyTo(Statement source, CopyOptions options, @Nullable QualifiedName wholeTable)
+      implements Statement {
+    /** Returns the query of {@code columns} of {@code table}, or of all if that list is empty. */
+    public static Select selectColumns(QualifiedName table, List<String> columns) {
+      List<SelectItem> items =
+          columns.isEmpty()
+              ? List.of(new SelectItem.Star(null))
+              : columns.stream()
+                  .<SelectItem>map(name -> new SelectItem.Value(new Expr.Column(null, name), null))
+                  .toList();
+      Query query =
+          Query.of(
+              new Query.SelectBlock(
+                  false,
+                  List.of(),
+                  items,
+                  List.of(new FromItem.Table(table, null)),
+                  null,
+                  List.of(),
+                  false,
+                  null,
+                  Map.of()));
+      return new Select(query);
+    }
+  }
 
   /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
   record Explain(boolean analyze, Statement statement) implements Statement {}

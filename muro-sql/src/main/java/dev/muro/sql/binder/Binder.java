@@ -16,6 +16,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.SubscriptionStatement;
 import dev.muro.sql.binder.access.AccessContext;
 import dev.muro.sql.binder.access.SchemaPrivileges;
+import dev.muro.sql.binder.ddl.GenerationBinder;
 import dev.muro.sql.binder.ddl.SchemaBinder;
 import dev.muro.sql.binder.dml.DataStatementBinder;
 import dev.muro.sql.binder.dml.ModificationBinder;
@@ -378,7 +379,8 @@ public final class Binder {
           new DataStatementBinder(context).bindStatement(statement);
       case Statement.CopyFrom copy -> new ModificationBinder(context).bindCopy(copy);
       case Statement.CopyTo copy -> {
-        BoundStatement source = bindStatement(copy.source(), context);
+        BoundStatement source =
+            bindStatement(GenerationBinder.omitGeneratedColumns(context, copy), context);
         if (!source.returnsRows()) {
           throw SqlErrors.createUnsupported("COPY of a statement without RETURNING");
         }

@@ -19,6 +19,7 @@ record DomainParser(TokenStream tokens, ExpressionParser expressions) {
     ColumnSpecification definition =
         new SchemaParser(tokens, expressions).parseColumnDefinition(name.name(), constraints);
     if (definition.identity() != null
+        || definition.generation() != null
         || !constraints.stream().allMatch(TableConstraint.Check.class::isInstance)) {
       throw SqlErrors.createSyntaxError(
           "domain " + name + " can have only NOT NULL and CHECK constraints");

@@ -125,7 +125,12 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
           tokens.parseParenthesizedList(
               () ->
                   new ColumnSpecification(
-                      tokens.parseIdentifier(), TypeParser.parseType(tokens), false, null, null));
+                      tokens.parseIdentifier(),
+                      TypeParser.parseType(tokens),
+                      false,
+                      null,
+                      null,
+                      null));
       return new Statement.CreateComposite(
           new Statement.CreateTable(name, false, attributes, List.of()));
     }

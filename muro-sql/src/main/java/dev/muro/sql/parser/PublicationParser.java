@@ -78,7 +78,7 @@ record PublicationParser(TokenStream tokens, AccessParser roles) {
       throw tokens.createSyntaxError();
     }
     List<String> schemas = new ArrayList<>();
-    List<QualifiedName> tables = new ArrayList<>();
+    List<PublicationChange.Table> tables = new ArrayList<>();
     boolean isSchema = false;
     do {
       isSchema = tokens.accept("tables", "in", "schema") || (!tokens.accept("table") && isSchema);
@@ -92,13 +92,14 @@ record PublicationParser(TokenStream tokens, AccessParser roles) {
     return new Members(false, List.copyOf(schemas), List.copyOf(tables));
   }
 
-  private QualifiedName parseTable() {
+  private PublicationChange.Table parseTable() {
     tokens.accept("only");
     QualifiedName name = tokens.parseQualifiedName();
     tokens.accept("*");
-    if (tokens.isAt("(") || tokens.isAt("where")) {
-      throw SqlErrors.createUnsupported("a publication with a column list or a row filter");
+    List<String> columns = tokens.parseOptionalColumnList();
+    if (tokens.isAt("where")) {
+      throw SqlErrors.createUnsupported("a publication with a row filter");
     }
-    return name;
+    return new PublicationChange.Table(name, columns);
   }
 }

@@ -208,6 +208,7 @@ final class SchemaParser {
     boolean nullable = false;
     Expr defaultValue = null;
     ColumnSpecification.Identity identity = null;
+    Expr generation = null;
     while (!tokens.isAt(",") && !tokens.isAt(")") && !tokens.isAtStatementEnd()) {
       String constraintName = parseConstraintName();
 
@@ -216,6 +217,9 @@ final class SchemaParser {
         notNull = true;
       } else if (tokens.accept("null")) {
         nullable = true;
+      } else if (generation == null && tokens.accept("generated", "always", "as", "(")) {
+        generation = expressions.parseExpression();
+        tokens.expect(")", "stored");
       } else if (identity == null && tokens.accept("generated")) {
         identity = new SequenceParser(tokens).parseIdentity();
         notNull = true;
@@ -229,7 +233,11 @@ final class SchemaParser {
       throw SqlErrors.createSyntaxError(
           "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
     }
-    return new ColumnSpecification(name, type, notNull, defaultValue, identity);
+    if (generation != null && (defaultValue != null || identity != null)) {
+      throw SqlErrors.createSyntaxError(
+          "generated column \"" + name + "\" cannot have a default or be an identity column");
+    }
+    return new ColumnSpecification(name, type, notNull, defaultValue, identity, generation);
   }
 
   @Nullable String parseConstraintName() {

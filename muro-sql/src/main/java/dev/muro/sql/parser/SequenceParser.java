@@ -23,9 +23,7 @@ record SequenceParser(TokenStream tokens) {
     if (!always) {
       tokens.expect("by", "default");
     }
-    if (tokens.isAt("as", "(")) {
-      throw SqlErrors.createUnsupported("a generated column");
-    }
+
     tokens.expect("as", "identity");
     if (!tokens.accept("(")) {
       return new ColumnSpecification.Identity(always, SequenceOptions.NONE);

@@ -1,11 +1,7 @@
 package dev.muro.sql.parser;
 
 import dev.muro.sql.SqlErrors;
-import dev.muro.sql.ast.Expr;
-import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
-import dev.muro.sql.ast.Query;
-import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +61,8 @@ public final class UtilityParser {
     if (tokens.accept("(")) {
       Statement source = sourceParser.get();
       tokens.expect(")", "to");
-      return new Statement.CopyTo(source, new CopyOptionParser(tokens).parseCopyOptions("stdout"));
+      return new Statement.CopyTo(
+          source, new CopyOptionParser(tokens).parseCopyOptions("stdout"), null);
     }
     QualifiedName table = tokens.parseQualifiedName();
     List<String> columns = tokens.parseOptionalColumnList();
@@ -74,26 +71,10 @@ public final class UtilityParser {
           table, columns, new CopyOptionParser(tokens).parseCopyOptions("stdin"));
     }
     tokens.expect("to");
-    List<SelectItem> items =
-        columns.isEmpty()
-            ? List.of(new SelectItem.Star(null))
-            : columns.stream()
-                .<SelectItem>map(name -> new SelectItem.Value(new Expr.Column(null, name), null))
-                .toList();
-    Query query =
-        Query.of(
-            new Query.SelectBlock(
-                false,
-                List.of(),
-                items,
-                List.of(new FromItem.Table(table, null)),
-                null,
-                List.of(),
-                false,
-                null,
-                Map.of()));
     return new Statement.CopyTo(
-        new Statement.Select(query), new CopyOptionParser(tokens).parseCopyOptions("stdout"));
+        Statement.CopyTo.selectColumns(table, columns),
+        new CopyOptionParser(tokens).parseCopyOptions("stdout"),
+        columns.isEmpty() ? table : null);
   }
 
   private void parseOptionList(Map<String, String> options) {

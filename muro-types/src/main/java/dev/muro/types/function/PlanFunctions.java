@@ -63,6 +63,7 @@ public final class PlanFunctions {
 
   static void register(FunctionList functions) {
     IndexTerms.register(functions);
+    functions.addUnary("$generated", ANY, ANY, value -> value);
     functions.addNullAware(
         "$order", List.of(ANY, ANY), INT4, (values, _) -> rankPair(values[0], values[1]));
     functions.addVariadic(

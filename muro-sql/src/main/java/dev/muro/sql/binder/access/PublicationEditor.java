@@ -1,11 +1,14 @@
 package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.GeneratedColumns;
+import dev.muro.catalog.Partitions;
 import dev.muro.catalog.Publication;
 import dev.muro.catalog.Publication.Members;
 import dev.muro.catalog.Publication.Operation;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePartition;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Ownership;
@@ -20,20 +23,24 @@ import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.parser.UtilityParser;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Applies one statement that changes publications, with PostgreSQL 15's permissions. */
 record PublicationEditor(AccessContext context) {
   Catalog applyChange(PublicationChange change) {
-    Catalog catalog = context.getCatalog();
     return switch (change) {
       case PublicationChange.Create create -> createPublication(create);
       case PublicationChange.AlterMembers alter ->
-          alterMembers(requireOwned(alter.name()), alter).replaceIn(catalog, alter.name());
+          storePublication(alterMembers(requireOwned(alter.name()), alter));
       case PublicationChange.SetOptions(var name, var options) ->
-          applyOptions(requireOwned(name), options).replaceIn(catalog, name);
+          storePublication(applyOptions(requireOwned(name), options));
       case PublicationChange.Rename(var name, var newName) ->
           renamePublication(requireOwned(name), newName);
       case PublicationChange.SetOwner set -> changeOwner(requireOwned(set.name()), set);
@@ -43,14 +50,33 @@ record PublicationEditor(AccessContext context) {
 
   private Catalog createPublication(PublicationChange.Create create) {
     checkNewName(create.name());
-    return applyOptions(
+    return storePublication(
+        applyOptions(
             new Publication(
                 create.name(),
                 resolveMembers(create.members(), /* addsMembers= */ true),
                 List.of(Operation.values()),
                 false),
-            create.options())
-        .replaceIn(context.getCatalog(), create.name());
+            create.options()));
+  }
+
+  private Catalog storePublication(Publication publication) {
+    Catalog catalog = context.getCatalog();
+    for (String name : publication.members().columnsByRelation().keySet()) {
+      boolean isPartitioned =
+          catalog
+              .findTable(name)
+              .filter(table -> table.layout().partitioning() != null)
+              .isPresent();
+      if (!publication.members().schemas().isEmpty()
+          || (isPartitioned && !publication.publishesViaRoot())) {
+        throw new MuroException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "cannot use a column list for relation \"%s\" with TABLES IN SCHEMA, or for a partitioned table without publish_via_partition_root"
+                .formatted(name));
+      }
+    }
+    return publication.replaceIn(catalog, publication.name());
   }
 
   private void checkNewName(String name) {
@@ -82,10 +108,42 @@ record PublicationEditor(AccessContext context) {
             || context.getAccess().isSuperuser(context.getRoleId()),
         "must be superuser to publish all tables, or those of a schema");
     members.schemas().forEach(new ObjectResolver(context)::checkUserSchema);
+    Set<String> names = new LinkedHashSet<>();
+    Map<String, List<Integer>> columns = new LinkedHashMap<>();
+    for (PublicationChange.Table table : members.tables()) {
+      String name = resolveTable(table.name(), addsMembers);
+      if (!table.columns().isEmpty()) {
+        if (!addsMembers) {
+          throw SqlErrors.createSyntaxError("ALTER PUBLICATION ... DROP takes no column list");
+        }
+        columns.put(name, resolveColumns(name, table.columns()));
+      }
+      if (!names.add(name) && columns.containsKey(name)) {
+        throw new MuroException(
+            SqlState.DUPLICATE_OBJECT,
+            "conflicting or redundant column lists for table \"" + name + "\"");
+      }
+    }
     return new Members(
         members.isAllTables(),
         members.schemas().stream().distinct().toList(),
-        members.tables().stream().map(name -> resolveTable(name, addsMembers)).distinct().toList());
+        List.copyOf(names),
+        Collections.unmodifiableMap(columns));
+  }
+
+  private List<Integer> resolveColumns(String relationName, List<String> columnNames) {
+    TableDescriptor table = Partitions.describeRelation(context.getCatalog(), relationName);
+    Set<Integer> indexes = new TreeSet<>();
+    for (String name : columnNames) {
+      int index = table.getColumnIndex(name);
+      GeneratedColumns.checkNotGenerated(table.columns().get(index), "a publication's column list");
+      if (!indexes.add(index)) {
+        throw new MuroException(
+            SqlState.DUPLICATE_OBJECT,
+            "duplicate column \"" + name + "\" in publication column list");
+      }
+    }
+    return List.copyOf(indexes);
   }
 
   private String resolveTable(QualifiedName name, boolean requiresOwner) {
@@ -118,13 +176,19 @@ record PublicationEditor(AccessContext context) {
           "publication \"" + alter.name() + "\" is defined as FOR ALL TABLES");
     }
     Members named = resolveMembers(alter.members(), alter.action() != Action.DROP);
+    if (alter.action() == Action.SET) {
+      return publication.withMembers(named);
+    }
+    List<String> relationNames = changeNames(current.relationNames(), named.relationNames(), alter);
+    Map<String, List<Integer>> columns = new LinkedHashMap<>(current.columnsByRelation());
+    columns.putAll(named.columnsByRelation());
+    columns.keySet().retainAll(relationNames);
     return publication.withMembers(
-        alter.action() == Action.SET
-            ? named
-            : new Members(
-                false,
-                changeNames(current.schemas(), named.schemas(), alter),
-                changeNames(current.relationNames(), named.relationNames(), alter)));
+        new Members(
+            false,
+            changeNames(current.schemas(), named.schemas(), alter),
+            relationNames,
+            Collections.unmodifiableMap(columns)));
   }
 
   private static List<String> changeNames(

@@ -62,7 +62,7 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
                         ? newName
                         : Schemas.toSiblingName(catalog, table.name(), newName));
               });
-      default -> new AlterTableBinder(definitions, names, table).bindActions(alter.actions());
+      default -> new AlterTableBinder(definitions, context, table).bindActions(alter.actions());
     };
   }
 

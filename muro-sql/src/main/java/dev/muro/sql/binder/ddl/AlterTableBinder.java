@@ -1,8 +1,12 @@
 package dev.muro.sql.binder.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.GeneratedNames;
+import dev.muro.catalog.Publication;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObjects;
@@ -20,6 +24,7 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
+import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
@@ -42,6 +47,7 @@ import java.util.TreeMap;
 /** Binds the clauses of one ALTER TABLE: in PostgreSQL's passes, and in order within each. */
 final class AlterTableBinder {
   private final SchemaBinder definitions;
+  private final BindContext context;
   private final NameResolver resolver;
   private final Catalog catalog;
   private final TableDescriptor table;
@@ -54,8 +60,12 @@ final class AlterTableBinder {
   private String tableName;
   private boolean cascade;
 
-  AlterTableBinder(SchemaBinder definitions, NameResolver resolver, TableDescriptor table) {
-    this.resolver = resolver;
+  /** The writers of an online rewrite would compute a generated column in only one form. */
+  private boolean changesGeneration;
+
+  AlterTableBinder(SchemaBinder definitions, BindContext context, TableDescriptor table) {
+    this.context = context;
+    this.resolver = context.getNames();
     this.catalog = resolver.getCatalog();
     this.definitions = definitions;
     this.table = table;
@@ -92,7 +102,7 @@ final class AlterTableBinder {
         List.copyOf(notices),
         sequenceEdits,
         // The old form could not store the duplicates that the new one admits.
-        fillNeedsSession || !sequenceEdits.isEmpty() || dropsPrimaryKey());
+        fillNeedsSession || !sequenceEdits.isEmpty() || dropsPrimaryKey() || changesGeneration);
   }
 
   private boolean dropsPrimaryKey() {
@@ -151,6 +161,10 @@ final class AlterTableBinder {
         int index = resolveColumn(set.column());
         checkNotIdentity(index);
         ColumnDescriptor column = columns.get(index);
+        if (column.isGenerated()) {
+          throw SqlErrors.createSyntaxError(
+              describeColumn(column.name()) + " is a generated column");
+        }
         columns.set(
             index,
             new ColumnDescriptor(
@@ -242,6 +256,12 @@ final class AlterTableBinder {
       fillValues.put(columns.size(), fillValue);
     }
     columns.add(column);
+    if (add.column().generation() != null) {
+      new GenerationBinder(context, definitions, tableName, columns)
+          .bindColumns(List.of(add.column()));
+      fillValues.put(columns.size() - 1, requireNonNull(columns.getLast().defaultValue()));
+      changesGeneration = true;
+    }
     addedConstraints.addAll(add.constraints());
   }
 
@@ -278,7 +298,40 @@ final class AlterTableBinder {
             (current, _) -> SchemaObjects.replaceObjects(current, trigger::equals, List.of()));
       }
     }
+    List<String> leafNames = Publication.listLeafNames(table);
+    for (Publication publication : catalog.listObjects(Publication.class)) {
+      publication
+          .members()
+          .columnsByRelation()
+          .forEach(
+              (name, listed) -> {
+                if (listed.contains(index)
+                    && (name.equals(table.name()) || leafNames.contains(name))) {
+                  dropDependent(
+                      description,
+                      drop.cascade(),
+                      "publication " + publication.name(),
+                      (current, _) ->
+                          Publication.find(current, publication.name())
+                              .orElseThrow()
+                              .removeRelation(name)
+                              .replaceIn(current, publication.name()));
+                  reportCascade("table " + name + " in publication " + publication.name());
+                }
+              });
+    }
+    for (ColumnDescriptor reader : GeneratedColumns.listReaders(columns, index)) {
+      dropDependent(
+          description, drop.cascade(), describeColumn(reader.name()), (current, _) -> current);
+      reportCascade(describeColumn(reader.name()));
+      dropColumn(new TableAction.DropColumn(reader.name(), false, true));
+    }
+    changesGeneration |= columns.get(index).isGenerated();
     columns.set(index, columns.get(index).toDroppedForm());
+  }
+
+  private void reportCascade(String description) {
+    notices.add(new Notice(SqlState.SUCCESSFUL_COMPLETION, "drop cascades to " + description));
   }
 
   private void dropViews(String description, boolean isCascade, List<String> names) {

@@ -273,6 +273,7 @@ public final class SchemaBinder {
       boolean isKey = primaryKey != null && primaryKey.columns().contains(columns.size());
       columns.add(bindColumn(table, columns.size(), column, isKey));
     }
+    new GenerationBinder(context, this, table, columns).bindColumns(create.columns());
     // A new table has no rows to validate.
     return bindConstraints(
         table,

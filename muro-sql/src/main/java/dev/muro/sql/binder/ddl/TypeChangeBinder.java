@@ -1,6 +1,7 @@
 package dev.muro.sql.binder.ddl;
 
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StoredRows;
@@ -168,13 +169,15 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
 
   private void checkNoDependents(int index) {
     NameResolver names = context.getNames();
-    if (!ViewColumnUsage.listReadingViews(names, table, index).isEmpty()
+    if (table.columns().get(index).isGenerated()
+        || !GeneratedColumns.listReaders(table.columns(), index).isEmpty()
+        || !ViewColumnUsage.listReadingViews(names, table, index).isEmpty()
         || Triggers.listTriggers(names.getCatalog(), table.name()).stream()
             .anyMatch(trigger -> StoredRows.usesColumn(trigger, table, index))) {
       throw SqlErrors.createUnsupported(
           "altering the type of column "
               + table.columns().get(index).name()
-              + ", which a view, function or trigger uses,");
+              + ", which is generated, or which a generated column, view, function or trigger uses,");
     }
   }
 

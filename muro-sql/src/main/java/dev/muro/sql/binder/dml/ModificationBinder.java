@@ -3,6 +3,7 @@ package dev.muro.sql.binder.dml;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedColumns;
 import dev.muro.catalog.PublishedTables;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
@@ -312,7 +313,12 @@ public final class ModificationBinder {
   public BoundStatement bindCopy(Statement.CopyFrom copy) {
     TableDescriptor table = PartitionTargets.resolveUtilityTarget(context, copy.table());
     context.getNamedRelations().add(table.name());
-    List<Integer> targets = resolveColumns(table, copy.columns());
+    List<Integer> targets =
+        resolveColumns(
+            table,
+            copy.columns().isEmpty() ? GeneratedColumns.listOtherNames(table) : copy.columns());
+    targets.forEach(
+        column -> GeneratedColumns.checkNotGenerated(table.columns().get(column), "COPY"));
     context.getNames().requireTablePrivilege(table.name(), Privilege.INSERT, targets);
     List<Assignment> defaults =
         IntStream.range(0, table.columns().size())
@@ -490,13 +496,15 @@ public final class ModificationBinder {
   }
 
   /**
-   * Fails if the column is an identity column that only {@code OVERRIDING SYSTEM VALUE} may set.
+   * Fails if the column is generated, or an identity column that only {@code OVERRIDING SYSTEM
+   * VALUE} may set.
    */
   private void checkAssignable(TableDescriptor table, int columnIndex) {
-    if (!overridesSystemValue
-        && table.columns().get(columnIndex).defaultValue() != null
-        && context.getNames().getCatalog().getIdentity(table.name(), columnIndex)
-            == SequenceDescriptor.Identity.ALWAYS) {
+    if (table.columns().get(columnIndex).isGenerated()
+        || (!overridesSystemValue
+            && table.columns().get(columnIndex).defaultValue() != null
+            && context.getNames().getCatalog().getIdentity(table.name(), columnIndex)
+                == SequenceDescriptor.Identity.ALWAYS)) {
       throw new MuroException(
           SqlState.GENERATED_ALWAYS,
           "column \"%s\" is GENERATED ALWAYS and can only be set to DEFAULT"

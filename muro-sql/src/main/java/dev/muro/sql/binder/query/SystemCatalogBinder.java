@@ -80,7 +80,7 @@ public record SystemCatalogBinder(BindContext context) {
           """,
           "pg_get_publication_tables",
           """
-          SELECT relid, NULL::int2vector attrs, NULL::text qual
+          SELECT relid, array_to_string(attnums, ' ')::int2vector attrs, NULL::text qual
           FROM concat() requested_name, muro_catalog.published_tables t
           WHERE t.pubname = requested_name
           """);

@@ -20,7 +20,7 @@ CREATE VIEW pg_catalog.pg_attribute AS
   SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum,
     CASE WHEN format_type(atttypid, NULL) LIKE '%[]' THEN 1 ELSE 0 END attndims, atttypmod,
     CASE attlen WHEN -1 THEN 'x' ELSE 'p' END::"char" attstorage, ''::"char" attcompression, attnotnull,
-    default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, atttypid = 0 attisdropped, true attislocal,
+    default_text IS NOT NULL atthasdef, attidentity, attgenerated, atttypid = 0 attisdropped, true attislocal,
     0 attinhcount, 0::oid attcollation, attacl, NULL::text[] attoptions, 'i'::"char" attalign, NULL::text[] attfdwoptions,
     false atthasmissing, NULL::text attmissingval
   FROM muro_catalog.columns;
@@ -135,11 +135,12 @@ CREATE VIEW pg_catalog.pg_publication AS TABLE muro_catalog.publications;
 
 CREATE VIEW pg_catalog.pg_publication_namespace AS TABLE muro_catalog.publication_schemas;
 
-CREATE VIEW pg_catalog.pg_publication_rel AS SELECT *, NULL::text prqual, NULL::int2vector prattrs FROM muro_catalog.publication_relations;
+CREATE VIEW pg_catalog.pg_publication_rel AS SELECT oid, prpubid, prrelid, NULL::text prqual, array_to_string(attnums, ' ')::int2vector prattrs FROM muro_catalog.publication_relations;
 
 CREATE VIEW pg_catalog.pg_publication_tables AS
   SELECT pubname, schema_name schemaname, relname tablename,
-    (SELECT array_agg(attname ORDER BY attnum) FROM muro_catalog.columns WHERE attrelid = relid AND atttypid <> 0) attnames, NULL::text rowfilter
+    (SELECT array_agg(attname ORDER BY attnum) FROM muro_catalog.columns WHERE attrelid = relid AND atttypid <> 0
+      AND (attnums IS NULL OR attnum = ANY (attnums))) attnames, NULL::text rowfilter
   FROM muro_catalog.published_tables JOIN muro_catalog.relations ON oid = relid;
 
 CREATE VIEW pg_catalog.pg_tables AS
@@ -239,7 +240,7 @@ CREATE VIEW information_schema.views AS
 
 CREATE VIEW information_schema.columns AS
   SELECT current_database() table_catalog, r.schema_name table_schema, relname table_name, attname column_name,
-    attnum::int ordinal_position, default_text::varchar column_default, CASE WHEN attnotnull OR domain_not_null THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
+    attnum::int ordinal_position, CASE attgenerated WHEN '' THEN default_text END::varchar column_default, CASE WHEN attnotnull OR domain_not_null THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
     CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' WHEN 'C' THEN 'USER-DEFINED'
          ELSE format_type(base_type_oid, NULL) END::varchar data_type,
     CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(base_type_modifier, -1) - 4 END character_maximum_length,
@@ -252,7 +253,8 @@ CREATE VIEW information_schema.columns AS
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation,
     seqstart::varchar identity_start, seqincrement::varchar identity_increment, seqmax::varchar identity_maximum,
     seqmin::varchar identity_minimum, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) identity_cycle,
-    'NEVER'::varchar is_generated, NULL::varchar generation_expression, NULL::name character_set_name, NULL::name collation_name
+    CASE attgenerated WHEN '' THEN 'NEVER' ELSE 'ALWAYS' END::varchar is_generated,
+    CASE attgenerated WHEN 's' THEN default_text END::varchar generation_expression, NULL::name character_set_name, NULL::name collation_name
   FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = base_type_oid
   LEFT JOIN (SELECT oid, schema_name domain_schema, typname domain_name, typnotnull domain_not_null FROM muro_catalog.types) d ON d.oid = domain_oid
   LEFT JOIN muro_catalog.sequences s ON s.is_identity AND s.owner_oid = attrelid AND s.owner_column = attnum
