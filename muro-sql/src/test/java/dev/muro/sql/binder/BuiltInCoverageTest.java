@@ -29,10 +29,12 @@ class BuiltInCoverageTest {
         FROM pg_type)
       """;
 
+  /** Muro stores an expression as text, where PostgreSQL has {@code pg_node_tree}. */
   private static final String FUNCTIONS_QUERY =
       OPERANDS
           + """
-      SELECT ARRAY[proname::text, prokind::text, proretset::text, provolatile::text, proisstrict::text, pg_get_function_arguments(oid), pg_get_function_result(oid)],
+      SELECT ARRAY[proname::text, prokind::text, proretset::text, provolatile::text, proisstrict::text,
+            replace(pg_get_function_arguments(oid), 'pg_node_tree', 'text'), pg_get_function_result(oid)],
           format(CASE WHEN proretset THEN 'SELECT * FROM %I(%s)' WHEN prokind = 'w' THEN 'SELECT %I(%s) OVER ()' ELSE 'SELECT %I(%s)' END, proname,
             (SELECT string_agg(operand, ', ' ORDER BY position) FROM unnest(proargtypes) WITH ORDINALITY parameters (oid, position) JOIN operands USING (oid)))
         FROM pg_proc WHERE pronamespace = 11
