@@ -84,6 +84,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keeping audits on cached column blocks](audits-on-cached-blocks.md)
 - [Exact values of a hot row](chained-prepares.md)
 - [Changes for consumers: a stream of keys, and rounds of timestamps](change-stream.md)
+- [Runs of the allocator and power losses on earlier builds](measurements-of-earlier-builds.md)
 - [Following PostgreSQL](subscriptions.md)
 - [One change stream per group: a design](change-stream.md)
 - [Column blocks and vectorized operators](column-blocks.md)
