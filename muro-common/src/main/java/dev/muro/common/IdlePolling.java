@@ -63,6 +63,11 @@ public final class IdlePolling {
     return SYSTEM.getProcessCpuTime() - readPollingNanos();
   }
 
+  /** Returns whether a poller has that {@link Thread#threadId}. */
+  public static boolean isPollerThread(long javaThreadId) {
+    return POLLERS.values().stream().anyMatch(thread -> thread.threadId() == javaThreadId);
+  }
+
   static boolean isPoller(long threadId) {
     return POLLERS.containsKey(threadId);
   }

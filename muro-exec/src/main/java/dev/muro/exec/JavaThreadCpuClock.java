@@ -16,6 +16,7 @@ public final class JavaThreadCpuClock implements LongSupplier {
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private Map<Long, Long> nanosByThreadId = Map.of();
   private long totalNanos;
+  private long maxThreadNanos;
   private final LongPredicate countsThread;
 
   /** Creates a clock of all Java threads. */
@@ -33,15 +34,25 @@ public final class JavaThreadCpuClock implements LongSupplier {
     long[] threadIds = threads.getAllThreadIds();
     long[] nanos = threads.getThreadCpuTime(threadIds);
     Map<Long, Long> current = new HashMap<>();
+    maxThreadNanos = 0;
     for (int index = 0; index < threadIds.length; index++) {
       // A thread that has just ended has -1.
       if (countsThread.test(threadIds[index])) {
-        totalNanos +=
+        long addedNanos =
             Math.max(0, nanos[index] - nanosByThreadId.getOrDefault(threadIds[index], 0L));
+        totalNanos += addedNanos;
+        if (addedNanos > maxThreadNanos && !IdlePolling.isPollerThread(threadIds[index])) {
+          maxThreadNanos = addedNanos;
+        }
       }
       current.put(threadIds[index], nanos[index]);
     }
     nanosByThreadId = current;
     return totalNanos - IdlePolling.readPollingNanos();
+  }
+
+  /** Returns the most CPU time of one counted thread between the last two readings. */
+  public synchronized long getMaxThreadNanos() {
+    return maxThreadNanos;
   }
 }

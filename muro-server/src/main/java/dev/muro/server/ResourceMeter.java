@@ -59,7 +59,9 @@ final class ResourceMeter {
                 (cpuNanos - lastCpuNanos) / coreNanos,
                 (threadCpuNanos - lastThreadCpuNanos) / coreNanos,
                 false)
-            .withFileSystem(fileSystem);
+            .withFileSystem(fileSystem)
+            .withLoopUtilization(
+                Math.min(1, (double) threadClock.getMaxThreadNanos() * coreCount / coreNanos));
     lastNanos = nowNanos;
     lastCpuNanos = cpuNanos;
     lastThreadCpuNanos = threadCpuNanos;

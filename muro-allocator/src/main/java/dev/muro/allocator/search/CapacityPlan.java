@@ -71,18 +71,17 @@ public final class CapacityPlan {
         new CapacityPlan(
             cluster, GroupWorkload.attributeMeasuredWorkload(cluster, workload), scenario);
     Map<NodeId, Double> siteCores = plan.sumSiteCores();
-    double wakeRatio = curves.fitWakeRatio();
-    return plan.sumCores(scenario.operationsPerSecond() / presentRate, 1).entrySet().stream()
+    CpuCurves.Model model = curves.fitModel(cluster);
+    return plan
+        .sumWork(scenario.operationsPerSecond() / presentRate, 1)
+        .getCoresByNode()
+        .entrySet()
+        .stream()
         .filter(entry -> siteCores.containsKey(entry.getKey()))
         .map(
             entry ->
                 new NodeUtilization(
-                    entry.getKey(),
-                    curves.predictUtilization(
-                        entry.getKey(),
-                        cluster.getResources(entry.getKey()).coreCount(),
-                        entry.getValue(),
-                        wakeRatio)))
+                    entry.getKey(), model.predictUtilization(entry.getKey(), entry.getValue())))
         .sorted(Comparator.comparingDouble(NodeUtilization::utilization).reversed())
         .toList();
   }
@@ -91,7 +90,7 @@ public final class CapacityPlan {
   public static List<Headroom> listHeadrooms(
       ClusterState cluster, Workload workload, CpuCurves curves) {
     List<GroupWorkload> groups = GroupWorkload.attributeMeasuredWorkload(cluster, workload);
-    double wakeRatio = curves.fitWakeRatio();
+    CpuCurves.Model model = curves.fitModel(cluster);
     List<Headroom> headrooms = new ArrayList<>();
     for (SiteId site : cluster.topology().getSites()) {
       double rate = workload.computeOperationsPerSecond(site::equals);
@@ -101,31 +100,33 @@ public final class CapacityPlan {
             new Headroom(
                 site,
                 rate,
-                new CapacityPlan(cluster, groups, new Scenario(site, rate, null))
-                    .findLimit(curves, wakeRatio),
+                new CapacityPlan(cluster, groups, new Scenario(site, rate, null)).findLimit(model),
                 outage.standby,
-                cluster.topology().getSites().size() < 3
-                    ? null
-                    : outage.findLimit(curves, wakeRatio)));
+                cluster.topology().getSites().size() < 3 ? null : outage.findLimit(model)));
       }
     }
     return headrooms;
   }
 
   /** A node's work is linear in the site's rate, which the scenario has at its present value. */
-  private @Nullable Limit findLimit(CpuCurves curves, double wakeRatio) {
-    Map<NodeId, Double> otherCores = sumCores(0, 1);
-    return sumSiteCores().entrySet().stream()
+  private @Nullable Limit findLimit(CpuCurves.Model model) {
+    Map<NodeId, NodeWork.Work> siteWork = sumWork(1, 0).getWorkByNode();
+    Map<NodeId, NodeWork.Work> otherWork = sumWork(0, 1).getWorkByNode();
+    return siteWork.entrySet().stream()
+        .filter(entry -> entry.getValue().computeCores(1) > 0)
         .map(
             entry -> {
               NodeId node = entry.getKey();
-              double unusedCores =
-                  curves.computeCapacityCores(
-                          node, cluster.getResources(node).coreCount(), wakeRatio)
-                      - otherCores.getOrDefault(node, 0.0);
+              int coreCount = cluster.getResources(node).coreCount();
               return new Limit(
                   node,
-                  scenario.operationsPerSecond() * Math.max(0, unusedCores) / entry.getValue());
+                  scenario.operationsPerSecond()
+                      * entry
+                          .getValue()
+                          .computeMaxFactor(
+                              otherWork.getOrDefault(node, NodeWork.Work.NONE),
+                              coreCount,
+                              model.computeCapacityCores(node)));
             })
         .min(Comparator.comparingDouble(Limit::operationsPerSecond))
         .orElse(null);
@@ -133,14 +134,14 @@ public final class CapacityPlan {
 
   /** Returns the work for the site's present requests, at the nodes that do much of it. */
   private Map<NodeId, Double> sumSiteCores() {
-    Map<NodeId, Double> cores = sumCores(1, 0);
+    Map<NodeId, Double> cores = sumWork(1, 0).getCoresByNode();
     double minCores = MIN_LISTED_SHARE * cores.values().stream().max(Double::compare).orElse(0.0);
     cores.values().removeIf(value -> value <= minCores);
     return cores;
   }
 
   /** Returns the work if the site's requests and all others are multiplied by these factors. */
-  private Map<NodeId, Double> sumCores(double siteFactor, double otherFactor) {
+  private NodeWork sumWork(double siteFactor, double otherFactor) {
     NodeWork work = new NodeWork(cluster);
     for (GroupWorkload group : groups) {
       List<Demand> demands =
@@ -158,7 +159,7 @@ public final class CapacityPlan {
                       nodes,
                       new Traffic(demands, List.of(), 0, group.traffic().conflictFraction())));
     }
-    return work.getCoresByNode();
+    return work;
   }
 
   private SiteId findServingSite(SiteId origin) {

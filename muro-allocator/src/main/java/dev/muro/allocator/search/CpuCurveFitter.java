@@ -31,10 +31,10 @@ final class CpuCurveFitter {
   private static final double MAX_UTILIZATION = 0.97;
 
   /**
-   * Below this modelled work, timers and reports take most of a node's CPU time, and the model's
-   * own figure is nearer to its capacity.
+   * Below this modelled work, timers, reports and cold caches take most of a node's CPU time, and
+   * the model's own figure is nearer to its capacity.
    */
-  private static final double MIN_WORK_CORES = 0.05;
+  private static final double MIN_WORK_PER_CORE = 0.05;
 
   private static final class Node {
     private double workCoreSeconds;
@@ -82,8 +82,11 @@ final class CpuCurveFitter {
     nodes.keySet().retainAll(Set.copyOf(cluster.topology().getNodeIds()));
     workCoresByNode.forEach(
         (id, workCores) -> {
-          if (cluster.resources().containsKey(id) && !cluster.suspectNodes().contains(id)) {
+          if (cluster.resources().containsKey(id)
+              && !cluster.suspectNodes().contains(id)
+              && !cluster.getResources(id).isCold()) {
             Node node = nodes.computeIfAbsent(id, _ -> new Node());
+
             node.workCoreSeconds += workCores * seconds;
             node.busySeconds += cluster.getResources(id).estimateRequiredUtilization() * seconds;
           }
@@ -91,7 +94,9 @@ final class CpuCurveFitter {
     periodSeconds += seconds;
     if (periodSeconds >= PERIOD_SECONDS) {
       Map<NodeId, List<Point>> pointsByNode = new TreeMap<>();
-      nodes.forEach((id, node) -> pointsByNode.put(id, finishPeriod(node)));
+      nodes.forEach(
+          (id, node) ->
+              pointsByNode.put(id, finishPeriod(node, cluster.getResources(id).coreCount())));
       curves = new CpuCurves(pointsByNode);
       fittedCosts = new FittedCosts(cluster, curves.computeCapacityCores());
       periodSeconds = 0;
@@ -99,8 +104,12 @@ final class CpuCurveFitter {
   }
 
   /** Returns the points of {@code node}. Without a steady period, it has that of the last one. */
-  private List<Point> finishPeriod(Node node) {
-    Point last = new Point(node.workCoreSeconds / periodSeconds, node.busySeconds / periodSeconds);
+  private List<Point> finishPeriod(Node node, int coreCount) {
+    Point last =
+        new Point(
+            node.workCoreSeconds / periodSeconds, node.busySeconds / periodSeconds, coreCount);
+    // The node may have been restarted on another machine.
+    node.periodsByLevel.values().removeIf(periods -> periods.getLast().coreCount() != coreCount);
     node.workCoreSeconds = 0;
     node.busySeconds = 0;
     Point middle = node.periods.peekLast();
@@ -128,7 +137,7 @@ final class CpuCurveFitter {
   }
 
   private static boolean isUsable(Point point) {
-    return point.workCores() >= MIN_WORK_CORES
+    return point.workCores() >= MIN_WORK_PER_CORE * point.coreCount()
         && point.utilization() > 0
         && point.utilization() < MAX_UTILIZATION;
   }

@@ -31,11 +31,19 @@ public record CpuCurves(Map<NodeId, List<Point>> pointsByNode) {
 
   private static final double WAKE_RATIO_STEP = 0.1;
 
+  /**
+   * The CPU time per modelled second before any node has been busy. Sites of three shapes had 1.1
+   * to 1.4.
+   */
+  private static final double DEFAULT_COST_FACTOR = 1.2;
+
   /** Below this utilization, a node's timers and reports hide the shape of its curve. */
   private static final double MIN_FITTED_UTILIZATION = 0.25;
 
-  /** The {@code utilization} of a node under the modelled {@code workCores}. */
-  public record Point(double workCores, double utilization) {
+  /**
+   * The {@code utilization} of a node of {@code coreCount} under the modelled {@code workCores}.
+   */
+  public record Point(double workCores, double utilization, int coreCount) {
     /** Returns the work that would saturate the node, if waking it costs {@code wakeRatio}. */
     double computeCapacityCores(double wakeRatio) {
       return workCores * (1 + wakeRatio * (1 - utilization)) / utilization;
@@ -46,23 +54,43 @@ public record CpuCurves(Map<NodeId, List<Point>> pointsByNode) {
     }
   }
 
-  /** Returns the utilization of {@code node}. One without measurements gets the model's figure. */
-  double predictUtilization(NodeId node, int coreCount, double workCores, double wakeRatio) {
-    List<Point> points = pointsByNode.getOrDefault(node, List.of());
-    if (points.isEmpty() || workCores <= 0) {
-      return workCores / coreCount;
+  /**
+   * The curves with their fitted {@code wakeRatio}. A node that has only been quiet is assumed to
+   * be as fast as the median of the others, which take {@code costFactor} times the modelled CPU
+   * time.
+   */
+  record Model(CpuCurves curves, ClusterState cluster, double wakeRatio, double costFactor) {
+    double predictUtilization(NodeId node, double workCores) {
+      List<Point> points = curves.pointsByNode.getOrDefault(node, List.of());
+      double capacityCores =
+          points.isEmpty() || workCores <= 0
+              ? computeCapacityCores(node)
+              : Collections.min(
+                      points,
+                      Comparator.comparingDouble(point -> point.computeLogDistance(workCores)))
+                  .computeCapacityCores(wakeRatio);
+      double load = workCores / capacityCores;
+      return load >= 1 ? load : load * (1 + wakeRatio) / (1 + wakeRatio * load);
     }
-    Point nearest =
-        Collections.min(
-            points, Comparator.comparingDouble(point -> point.computeLogDistance(workCores)));
-    double load = workCores / nearest.computeCapacityCores(wakeRatio);
-    return load >= 1 ? load : load * (1 + wakeRatio) / (1 + wakeRatio * load);
+
+    /** Returns the work that would saturate {@code node}, as its busiest point predicts. */
+    double computeCapacityCores(NodeId node) {
+      List<Point> points = curves.pointsByNode.getOrDefault(node, List.of());
+      return points.isEmpty()
+          ? cluster.getResources(node).coreCount() / costFactor
+          : points.getLast().computeCapacityCores(wakeRatio);
+    }
   }
 
-  /** Returns the work that would saturate {@code node}, as its busiest point predicts. */
-  double computeCapacityCores(NodeId node, int coreCount, double wakeRatio) {
-    List<Point> points = pointsByNode.getOrDefault(node, List.of());
-    return points.isEmpty() ? coreCount : points.getLast().computeCapacityCores(wakeRatio);
+  Model fitModel(ClusterState cluster) {
+    Map<NodeId, Double> capacities = computeCapacityCores();
+    return new Model(
+        this,
+        cluster,
+        fitWakeRatio(),
+        capacities.isEmpty()
+            ? DEFAULT_COST_FACTOR
+            : new FittedCosts(cluster, capacities).getCostFactor());
   }
 
   /** Returns the work that would saturate each node that has been busy enough to show it. */

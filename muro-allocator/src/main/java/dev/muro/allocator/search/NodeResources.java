@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param isDegraded whether the node refuses to lead, for a slow disk or a lack of CPU time
  * @param fileSystem that of its store; null until an upgrade is finalized
  * @param isCold whether it is still compiling or loading its caches after a start; false until then
+ * @param loopUtilization the share of one core that its busiest thread for requests uses; 0 until
+ *     then
  */
 public record NodeResources(
     int coreCount,
@@ -21,7 +23,8 @@ public record NodeResources(
     double requestUtilization,
     boolean isDegraded,
     @AddedField @Nullable FileSystem fileSystem,
-    @AddedField boolean isCold) {
+    @AddedField boolean isCold,
+    @AddedField double loopUtilization) {
   /** A file system, whose {@code id} is the same for all nodes that share it. */
   public record FileSystem(long id, long totalBytes) {}
 
@@ -51,7 +54,7 @@ public record NodeResources(
       double utilization,
       double requestUtilization,
       boolean isDegraded) {
-    this(coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, null, false);
+    this(coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, null, false, 0);
   }
 
   /** Creates the resources of a healthy node. */
@@ -68,13 +71,34 @@ public record NodeResources(
         requestUtilization,
         newIsDegraded,
         fileSystem,
-        newIsCold);
+        newIsCold,
+        loopUtilization);
   }
 
   /** Returns these resources with those utilizations. */
   public NodeResources withUtilization(double total, double ofRequests) {
     return new NodeResources(
-        coreCount, freeDiskBytes, total, ofRequests, isDegraded, fileSystem, isCold);
+        coreCount,
+        freeDiskBytes,
+        total,
+        ofRequests,
+        isDegraded,
+        fileSystem,
+        isCold,
+        loopUtilization);
+  }
+
+  /** Returns these resources with {@code loopUtilization} set to {@code value}. */
+  public NodeResources withLoopUtilization(double value) {
+    return new NodeResources(
+        coreCount,
+        freeDiskBytes,
+        utilization,
+        requestUtilization,
+        isDegraded,
+        fileSystem,
+        isCold,
+        value);
   }
 
   /** Returns the part that nodes of protocol version 9 can read. */
@@ -85,7 +109,14 @@ public record NodeResources(
   /** Returns these resources with {@code fileSystem} set to {@code value}. */
   public NodeResources withFileSystem(@Nullable FileSystem value) {
     return new NodeResources(
-        coreCount, freeDiskBytes, utilization, requestUtilization, isDegraded, value, isCold);
+        coreCount,
+        freeDiskBytes,
+        utilization,
+        requestUtilization,
+        isDegraded,
+        value,
+        isCold,
+        loopUtilization);
   }
 
   /** Returns whether the node would give a leadership away again, also for a full disk. */
@@ -96,10 +127,11 @@ public record NodeResources(
   }
 
   /**
-   * Returns the share of the cores that the requests need, without the work that yields to them.
+   * Returns the share of the cores that the requests need, without the work that yields to them. On
+   * several cores, the node loop or a session loop saturates first.
    */
   double estimateRequiredUtilization() {
-    return requestUtilization / MAX_REQUEST_UTILIZATION;
+    return Math.max(requestUtilization, loopUtilization) / MAX_REQUEST_UTILIZATION;
   }
 
   /** Returns the modelled cores that the node's replicas may use. */

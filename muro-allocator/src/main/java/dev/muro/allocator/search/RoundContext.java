@@ -103,19 +103,12 @@ final class RoundContext {
       return;
     }
     Map<NodeId, Double> work = NodeWork.sumCores(cluster, scaledGroups);
-    CpuCurves curves = histories.cpuCurves.getCurves();
-    double wakeRatio = curves.fitWakeRatio();
+    CpuCurves.Model model = histories.cpuCurves.getCurves().fitModel(cluster);
     for (AllocatorPolicy.Peak peak : peaks) {
       histories.pressure.recordExpectedUtilization(
           peak.site(),
           cluster.listServingNodes(peak.site()).stream()
-              .mapToDouble(
-                  node ->
-                      curves.predictUtilization(
-                          node,
-                          cluster.getResources(node).coreCount(),
-                          work.getOrDefault(node, 0.0),
-                          wakeRatio))
+              .mapToDouble(node -> model.predictUtilization(node, work.getOrDefault(node, 0.0)))
               .average()
               .orElse(0));
     }

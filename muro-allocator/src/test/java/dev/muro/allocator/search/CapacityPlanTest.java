@@ -32,7 +32,12 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
   void predictionMatchesTheUtilizationAtAHigherRate() {
     // An announced peak must not change the measurements.
     cluster.policy = cluster.policy.withPeak(new AllocatorPolicy.Peak(HOT_SITE, 90_000, 0, 1), 0);
-    NodeUtilization busiest = predictUtilization(12_000, null).getFirst();
+    // The node loop of a follower of five regions is as busy as the leader's.
+    NodeUtilization busiest =
+        predictUtilization(12_000, null).stream()
+            .filter(node -> cluster.topology.getSiteOf(node.node()).equals(HOT_SITE))
+            .findFirst()
+            .orElseThrow();
 
     List<Source> peak = new ArrayList<>(createEvenLoad(3 * OPERATIONS_PER_SECOND));
     peak.set(3, createTellers(3, 3, 12_000));
@@ -89,6 +94,33 @@ class CapacityPlanTest extends SyntheticClusterTestBase {
 
     assertThat(cluster.getCpuCurves().pointsByNode().get(listRegionLeaders(3).getFirst()))
         .endsWith(busiest);
+  }
+
+  @Test
+  void measurementsOfAResizedNodeAreForgotten() {
+    cluster.restartAllocator(true);
+    cluster.setCoreCount(1);
+
+    cluster.run(20, List.of());
+
+    assertThat(cluster.getCpuCurves().computeCapacityCores()).isEmpty();
+  }
+
+  @Test
+  void furtherCoresAddNoCapacityOnceTheNodeLoopIsTheLimit() {
+    List<Double> rates = new ArrayList<>();
+    for (int coreCount : List.of(1, 4, 8)) {
+      cluster.setCoreCount(coreCount);
+      rates.add(
+          CapacityPlan.listHeadrooms(
+                  cluster.describeCluster(), cluster.getWorkload(), CpuCurves.NONE)
+              .get(HOT_SITE.value())
+              .limit()
+              .operationsPerSecond());
+    }
+
+    assertThat(rates.get(1)).isGreaterThan(1.5 * rates.get(0));
+    assertThat(rates.get(2)).isCloseTo(rates.get(1), withinPercentage(1));
   }
 
   @Test
