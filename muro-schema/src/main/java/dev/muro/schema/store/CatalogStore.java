@@ -33,6 +33,7 @@ import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.Transactions;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -81,6 +82,9 @@ public final class CatalogStore {
   /** This node receives its own announcement too. */
   private volatile Bytes lastAnnouncement = Bytes.EMPTY;
 
+  /** Completes once the cache has the last announcement that has arrived. */
+  private volatile CompletableFuture<Void> lastAdoption = CompletableFuture.completedFuture(null);
+
   /** The highest version whose fences this node has heard of. */
   private final AtomicLong highestFencedVersion = new AtomicLong();
 
@@ -110,7 +114,9 @@ public final class CatalogStore {
         Service.CATALOG,
         (_, _, message) -> {
           if (!message.equals(lastAnnouncement)) {
-            executor.execute(() -> adoptCatalog(StoredCatalog.decode(message)));
+            CompletableFuture<Void> adoption = new CompletableFuture<>();
+            lastAdoption = adoption;
+            executor.execute(() -> adoptAnnouncement(message, adoption));
           }
         });
   }
@@ -198,7 +204,17 @@ public final class CatalogStore {
         });
   }
 
+  private void adoptAnnouncement(Bytes message, CompletableFuture<Void> adoption) {
+    try {
+      adoptCatalog(StoredCatalog.decode(message));
+    } finally {
+      adoption.complete(null);
+    }
+  }
+
   private void fetchVersion(long fencedVersion) {
+    // A change asks all nodes for its version right after announcing it. They would all read it.
+    Futures.await(lastAdoption.copy());
     if (cache.getCatalog().version() < fencedVersion) {
       refreshCache();
     }
