@@ -33,6 +33,15 @@ Three sites of one node, PostgreSQL 15 and pgbench at scale 20 with foreign keys
 | The guide's cutover at 1,000 a second | **20.1 s** without writes: 0.3 s to drain, 18.9 s for the checksums of all tables, 0.9 s for the way back. The tables were equal. |
 | The way back, after 8,395 transactions on Muro | PostgreSQL's tables were equal again. |
 
+Single large transactions, on the same setup, until they were applied:
+
+| At the source | Seconds |
+|---|---|
+| Insert, update and half delete a million narrow rows | 9, 13 and 11 |
+| Insert 100 rows of 1 MB | 3 |
+| Change 500 primary keys | Under 1 |
+| Update 100 of 20,000 rows without a key | **6**, since each change scans the table twice |
+
 ## Batches of upserts
 
 Each upsert of a driver's batch locked its row in a round of its own, and a new row took two more for its parent and its unique keys.

@@ -5,9 +5,6 @@ import static dev.muro.sim.bank.BankWorkload.ALL_ACCOUNTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
@@ -22,10 +19,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class BatchWorkload {
   private static final long VERSION = KvClient.ANY_SCHEMA_VERSION;
   private static final Bytes GENERATION_KEY = encodeLedgerKey(0, 0);
-  private static final Set<SqlState> EXPECTED_FAILURES =
-      Set.of(
-          SqlState.SERIALIZATION_FAILURE,
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          SqlState.CANNOT_CONNECT_NOW);
 
   /** {@code ancestors} has the identifiers of this generation and of those that it derives from. */
   private record Generation(BitSet ancestors, NavigableMap<Bytes, Bytes> rows) {}
@@ -50,57 +40,32 @@ final class BatchWorkload {
   private final BitSet acknowledged = new BitSet();
   private final BitSet refused = new BitSet();
   private final BitSet observed = new BitSet();
-  private final List<String> violations = new ArrayList<>();
-  private boolean running = true;
+  private final RandomClients clients;
 
   /** Starts the clients on {@code cluster}, whose accounts are the first generation. */
   BatchWorkload(KvCluster cluster, long seed) {
     this.cluster = cluster;
     random = new Random(seed);
+    clients = new RandomClients(cluster, random, () -> random.nextInt(5) == 0 ? 0 : 1);
     generations.add(
         new Generation(
             new BitSet(),
             toMap(cluster.await(scanSnapshot(cluster.getClient(BankFixture.HOME_LEADER))))));
-    scheduleClient(Duration.ofSeconds(4), this::runBatch);
-    scheduleClient(Duration.ofMillis(400), client -> checkRead(scanSnapshot(client), true));
-    scheduleClient(Duration.ofMillis(40), this::lookUpRows);
+    clients.scheduleClient(Duration.ofSeconds(4), this::runBatch);
+    clients.scheduleClient(Duration.ofMillis(400), client -> checkRead(scanSnapshot(client), true));
+    clients.scheduleClient(Duration.ofMillis(40), this::lookUpRows);
   }
 
   void stop() {
-    running = false;
+    clients.stop();
   }
 
   /** Checks the history and the final rows, and returns the number of acknowledged batches. */
   int checkFinalState() {
     cluster.await(checkRead(scanSnapshot(cluster.getClient(BankFixture.HOME_LEADER)), true));
-    assertThat(violations).isEmpty();
+    assertThat(clients.getViolations()).isEmpty();
     assertThat(observed.intersects(refused)).as("a refused batch is visible").isFalse();
     return acknowledged.cardinality();
-  }
-
-  private void scheduleClient(
-      Duration meanGap, Function<KvClient, CompletableFuture<?>> operation) {
-    cluster.schedule(
-        random.nextLong(2 * meanGap.toNanos()),
-        () -> {
-          if (!running) {
-            return;
-          }
-          NodeId node =
-              KvCluster.getNode(
-                  random.nextInt(KvCluster.SITE_COUNT), random.nextInt(5) == 0 ? 0 : 1);
-          if (cluster.isRunning(node)) {
-            operation
-                .apply(cluster.getClient(node))
-                .whenComplete(
-                    (_, failure) -> {
-                      if (failure != null && !EXPECTED_FAILURES.contains(getSqlState(failure))) {
-                        violations.add(Futures.unwrap(failure).toString());
-                      }
-                    });
-          }
-          scheduleClient(meanGap, operation);
-        });
   }
 
   private CompletableFuture<?> runBatch(KvClient client) {
@@ -136,7 +101,7 @@ final class BatchWorkload {
                             id,
                             hasDuplicate
                                 || (failure != null
-                                    && getSqlState(failure)
+                                    && RandomClients.getSqlState(failure)
                                         != SqlState.STATEMENT_COMPLETION_UNKNOWN));
                       });
             })
@@ -221,12 +186,6 @@ final class BatchWorkload {
 
   private Generation getGeneration(@Nullable Bytes value) {
     return generations.get(value == null ? 0 : (int) BankKeys.decodeAmount(value));
-  }
-
-  private static SqlState getSqlState(Throwable failure) {
-    return Futures.unwrap(failure) instanceof MuroException coded
-        ? coded.getSqlState()
-        : SqlState.INTERNAL_ERROR;
   }
 
   private static NavigableMap<Bytes, Bytes> toMap(List<KeyValue> rows) {

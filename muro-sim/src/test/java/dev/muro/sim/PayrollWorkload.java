@@ -6,9 +6,7 @@ import static dev.muro.sim.bank.BankWorkload.ALL_ACCOUNTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.sim.bank.BankKeys;
@@ -20,15 +18,12 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -41,25 +36,20 @@ final class PayrollWorkload {
 
   private static final long VERSION = KvClient.ANY_SCHEMA_VERSION;
   private static final long IDS_PER_BALANCE = 1L << 32;
-  private static final Set<SqlState> EXPECTED_FAILURES =
-      Set.of(
-          SqlState.SERIALIZATION_FAILURE,
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          SqlState.CANNOT_CONNECT_NOW);
 
   private final KvCluster cluster;
   private final Random random;
   private final BitSet acknowledgedIds = new BitSet();
   private final BitSet refusedIds = new BitSet();
-  private final List<String> violations = new ArrayList<>();
+  private final RandomClients clients;
   private int lastId;
   private int payrollCount;
-  private boolean isRunning = true;
 
   /** Creates the balances in {@code cluster}, which has the bank's accounts. */
   PayrollWorkload(KvCluster cluster, long seed) {
     this.cluster = cluster;
     random = new Random(seed);
+    clients = new RandomClients(cluster, random, () -> random.nextInt(2));
     KvTransaction load = cluster.getClient(BankFixture.HOME_LEADER).begin(VERSION, null);
     IntStream.range(0, BALANCE_COUNT)
         .forEach(index -> load.put(encodeKey(index, 0), new Account(INITIAL_BALANCE, 0).encode()));
@@ -73,44 +63,22 @@ final class PayrollWorkload {
   }
 
   void startClients() {
-    scheduleClient(Duration.ofMillis(1500), this::runRandomPayroll);
-    scheduleClient(Duration.ofMillis(40), this::runRandomTransfer);
-    scheduleClient(Duration.ofMillis(30), client -> readBalance(client, pickBalance()));
-    scheduleClient(Duration.ofSeconds(2), this::scanBalances);
+    clients.scheduleClient(Duration.ofMillis(1500), this::runRandomPayroll);
+    clients.scheduleClient(Duration.ofMillis(40), this::runRandomTransfer);
+    clients.scheduleClient(Duration.ofMillis(30), client -> readBalance(client, pickBalance()));
+    clients.scheduleClient(Duration.ofSeconds(2), this::scanBalances);
   }
 
   void stopClients() {
-    isRunning = false;
+    clients.stop();
   }
 
   /** Checks the history and the final rows, and returns the number of acknowledged payrolls. */
   int checkFinalState() {
     BitSet storedIds = cluster.await(scanBalances(cluster.getClient(BankFixture.HOME_LEADER)));
-    assertThat(violations).isEmpty();
+    assertThat(clients.getViolations()).isEmpty();
     assertThat(storedIds.intersects(refusedIds)).as("a refused commit is visible").isFalse();
     return payrollCount;
-  }
-
-  private void scheduleClient(Duration meanGap, Function<KvClient, CompletableFuture<?>> client) {
-    cluster.schedule(
-        random.nextLong(2 * meanGap.toNanos()),
-        () -> {
-          if (!isRunning) {
-            return;
-          }
-          NodeId node = KvCluster.getNode(random.nextInt(KvCluster.SITE_COUNT), random.nextInt(2));
-          if (cluster.isRunning(node)) {
-            client
-                .apply(cluster.getClient(node))
-                .whenComplete(
-                    (_, failure) -> {
-                      if (failure != null && !EXPECTED_FAILURES.contains(getSqlState(failure))) {
-                        violations.add(Futures.unwrap(failure).toString());
-                      }
-                    });
-          }
-          scheduleClient(meanGap, client);
-        });
   }
 
   private int pickBalance() {
@@ -181,7 +149,9 @@ final class PayrollWorkload {
               acknowledgedIds.set(id, failure == null);
               refusedIds.set(
                   id,
-                  failure != null && getSqlState(failure) != SqlState.STATEMENT_COMPLETION_UNKNOWN);
+                  failure != null
+                      && RandomClients.getSqlState(failure)
+                          != SqlState.STATEMENT_COMPLETION_UNKNOWN);
             });
   }
 
@@ -241,11 +211,5 @@ final class PayrollWorkload {
       }
     }
     return total;
-  }
-
-  private static SqlState getSqlState(Throwable failure) {
-    return Futures.unwrap(failure) instanceof MuroException coded
-        ? coded.getSqlState()
-        : SqlState.INTERNAL_ERROR;
   }
 }
