@@ -1,9 +1,12 @@
 package dev.muro.server;
 
+import dev.muro.common.Cancellable;
 import dev.muro.common.Environment;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Timing;
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the queueing delay of the node loop, and drives admission and the background budget with
@@ -18,6 +21,7 @@ final class LoopMonitor {
   private final Environment environment;
   private final AdmissionQueue admission;
   private final AdmissionQueue readAdmission;
+  private @Nullable Cancellable deferredProbe;
 
   LoopMonitor(Environment environment) {
     this.environment = environment;
@@ -26,19 +30,34 @@ final class LoopMonitor {
   }
 
   void scheduleProbe() {
-    scheduleProbe(/* isQuiet= */ false);
-  }
-
-  private void scheduleProbe(boolean isQuiet) {
-    long extraNanos = isQuiet ? QUIET_INTERVAL_NANOS - INTERVAL_NANOS : 0;
-    admission.deferNextTick(extraNanos);
-    readAdmission.deferNextTick(extraNanos);
     long intervalNanos =
         admission.getWaitingCount() + readAdmission.getWaitingCount() > 0
             ? BACKLOG_INTERVAL_NANOS
-            : INTERVAL_NANOS + extraNanos;
+            : INTERVAL_NANOS;
+    var _ = scheduleProbe(intervalNanos);
+  }
+
+  private Cancellable scheduleProbe(long intervalNanos) {
     long dueNanos = environment.clock().getMonotonicNanos() + intervalNanos;
-    environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
+    return environment.loop().schedule(intervalNanos, () -> runProbe(dueNanos));
+  }
+
+  /** Spares an idle node most wake-ups, until its next request. */
+  private void deferProbe() {
+    deferredProbe = scheduleProbe(QUIET_INTERVAL_NANOS);
+    for (AdmissionQueue queue : List.of(admission, readAdmission)) {
+      queue.deferNextTick(
+          QUIET_INTERVAL_NANOS - INTERVAL_NANOS,
+          () -> environment.loop().execute(this::resumeProbes));
+    }
+  }
+
+  private void resumeProbes() {
+    if (deferredProbe != null) {
+      deferredProbe.cancel();
+      deferredProbe = null;
+      var _ = scheduleProbe(BACKLOG_INTERVAL_NANOS);
+    }
   }
 
   private void runProbe(long dueNanos) {
@@ -47,7 +66,11 @@ final class LoopMonitor {
     admission.runTick(delayNanos);
     readAdmission.runTick(delayNanos);
     environment.controls().background().runTick(delayNanos);
-    scheduleProbe(
-        delayNanos < BACKLOG_INTERVAL_NANOS && admission.isQuiet() && readAdmission.isQuiet());
+    deferredProbe = null;
+    if (delayNanos < BACKLOG_INTERVAL_NANOS && admission.isQuiet() && readAdmission.isQuiet()) {
+      deferProbe();
+    } else {
+      scheduleProbe();
+    }
   }
 }

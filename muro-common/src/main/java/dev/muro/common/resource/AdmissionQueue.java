@@ -79,6 +79,7 @@ public final class AdmissionQueue {
   private volatile double demandFactor = 1;
   private volatile boolean isIdle;
   private volatile long overdueTickNanos = OVERDUE_TICK_NANOS;
+  private volatile @Nullable Runnable firstRequestListener;
 
   /** Confined to {@link #runTick}, as are the following fields. */
   private long backlogStartNanos;
@@ -153,9 +154,13 @@ public final class AdmissionQueue {
     return isIdle && waitingCount.get() == 0 && admittedCount.sum() <= MAX_IDLE_REQUEST_COUNT;
   }
 
-  /** Declares that the next tick is due {@code extraNanos} later than usual. */
-  public void deferNextTick(long extraNanos) {
+  /**
+   * Declares that the next tick is due {@code extraNanos} later than usual. The first request until
+   * then runs {@code requestListener}, on its own thread.
+   */
+  public void deferNextTick(long extraNanos, Runnable requestListener) {
     overdueTickNanos = OVERDUE_TICK_NANOS + extraNanos;
+    firstRequestListener = requestListener;
   }
 
   /** Returns whether hardly any request has arrived in the last second. */
@@ -173,6 +178,8 @@ public final class AdmissionQueue {
       refusalBudget *= 2;
     }
     lastTickNanos = nowNanos;
+    overdueTickNanos = OVERDUE_TICK_NANOS;
+    firstRequestListener = null;
     started = true;
     limit.recordDelay(delayNanos, runningCount.get());
     expirePermits(nowNanos);
@@ -272,6 +279,11 @@ public final class AdmissionQueue {
       runningCount.incrementAndGet();
     }
     admittedCount.increment();
+    Runnable listener = firstRequestListener;
+    if (listener != null) {
+      firstRequestListener = null;
+      listener.run();
+    }
     return permit;
   }
 
