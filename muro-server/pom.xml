@@ -11,7 +11,7 @@
   <artifactId>muro-server</artifactId>
 
   <properties>
-    <forkCount>2</forkCount>
+    <forkCount>3</forkCount>
   </properties>
 
   <dependencies>
