@@ -189,7 +189,7 @@ final class ChangeFollower {
     applier.applyBatch(batch);
     throw new MuroException(
         SqlState.UNDEFINED_TABLE,
-        "the source's transaction with LSN %s changes the new table %s; create it, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION"
+        "the source's transaction with LSN %s changes the new table %s; create it, and run ALTER SUBSCRIPTION with REFRESH PUBLICATION and then ENABLE"
             .formatted(SourceConnection.formatLsn(commitLsn), getRelation(oid).name()));
   }
 
