@@ -70,6 +70,14 @@ public final class Views {
           pending.add(definition.name());
         }
       }
+      for (RoutineDescriptor routine : listRoutinesReturning(catalog, name)) {
+        if (dropped.add(routine.getSignature())) {
+          if (!cascade) {
+            throw createDependencyError(name, routine.getSignature());
+          }
+          pending.add(routine.getSignature());
+        }
+      }
     }
     Catalog result =
         SchemaObjects.replaceObjects(
@@ -84,6 +92,12 @@ public final class Views {
     result = RoutineDefaults.dropChecks(result, dropped, cascade);
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     return views.keySet().removeAll(dropped) ? replaceViews(result, views) : result;
+  }
+
+  private static List<RoutineDescriptor> listRoutinesReturning(Catalog catalog, String viewName) {
+    return catalog.views().containsKey(viewName)
+        ? RowTypes.listRoutinesUsing(catalog, viewName)
+        : List.of();
   }
 
   /** Creates the error 2BP01. */
@@ -229,13 +243,14 @@ public final class Views {
           SqlState.INVALID_OBJECT_DEFINITION, "view " + view.name() + " would read itself");
     }
     if (view.columnNames().size() > columnCount
-        && listDefinitions(catalog).stream()
-            .anyMatch(other -> other.dependencies().contains(view.name()))) {
+        && (!listRoutinesReturning(catalog, view.name()).isEmpty()
+            || listDefinitions(catalog).stream()
+                .anyMatch(other -> other.dependencies().contains(view.name())))) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "adding a column to view "
               + view.name()
-              + ", which another view or a RETURN body reads, is not supported");
+              + ", which another view or a function uses, is not supported");
     }
   }
 

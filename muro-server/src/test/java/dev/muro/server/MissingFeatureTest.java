@@ -20,7 +20,7 @@ class MissingFeatureTest extends ClusterTestBase {
         "SELECT current_setting('Work_Mem')",
         "SELECT float8(1)",
         "SELECT @ 1",
-        "SELECT substr('abc'::bytea, 2)",
+        "SELECT btrim('abc'::bytea, 'a')",
         "SELECT 'abc'::bytea NOT LIKE 'a%'",
         "SELECT regexp_replace('abc', 'b', 'c', 2)",
         "SELECT array_position(ARRAY[1], 1, 2)",
@@ -80,7 +80,7 @@ class MissingFeatureTest extends ClusterTestBase {
         "f.ctid FROM fees f",
         "NULL::pg_class",
         "current_time",
-        "hashtext('a')"
+        "hashint4(1)"
       })
   void othersHandlerDoesNotHideMissingFeature(String value) throws Exception {
     executeSql("CREATE TABLE IF NOT EXISTS fees (id int PRIMARY KEY)", "DELETE FROM fees");

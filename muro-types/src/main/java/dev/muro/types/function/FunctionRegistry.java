@@ -188,6 +188,8 @@ public final class FunctionRegistry {
     NumericFunctions.register(functions);
     FloatFunctions.register(functions);
     StringFunctions.register(functions);
+    ByteFunctions.register(functions);
+    TextHash.register(functions);
     DateTimeFunctions.register(functions);
     SystemFunctions.register(functions);
     ArrayFunctions.register(functions);

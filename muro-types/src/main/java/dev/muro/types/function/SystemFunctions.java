@@ -76,7 +76,9 @@ final class SystemFunctions {
                 ? findSetting((String) values[0], context)
                 : getSetting((String) values[0], context));
 
-    functions.addVolatile("gen_random_uuid", List.of(), TypeKind.UUID, (_, _) -> UUID.randomUUID());
+    for (String name : List.of("gen_random_uuid", "uuidv4")) {
+      functions.addVolatile(name, List.of(), TypeKind.UUID, (_, _) -> UUID.randomUUID());
+    }
     for (TypeKind kind : TypeKind.values()) {
       if (kind != TypeKind.UNKNOWN && kind.isComparable() && !kind.isPseudoType()) {
         functions.addVariadic(

@@ -1,7 +1,5 @@
 package dev.muro.sql.binder.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.DomainDescriptor;
@@ -33,7 +31,6 @@ import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
-import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.DomainType;
 import dev.muro.types.EnumType;
 import dev.muro.types.NamedOid;
@@ -167,6 +164,11 @@ public record ObjectBinder(BindContext context) {
   BoundStatement.SchemaChange bindCreateRoutine(Statement.CreateRoutine create) {
     RoutineSpecification specification = create.routine();
     List<RoutineDescriptor.Parameter> parameters = bindParameters(specification.parameters());
+    RowType resultRow =
+        specification.resultType() instanceof VariableType.Named named
+                && parameters.stream().noneMatch(RoutineDescriptor.Parameter::isOutput)
+            ? createTypeResolver().findResultRow(named)
+            : null;
     RoutineDescriptor unbound =
         new RoutineDescriptor(
             context.getNames().resolveNewName(specification.name()),
@@ -178,11 +180,7 @@ public record ObjectBinder(BindContext context) {
             specification.volatility(),
             specification.strict(),
             specification.body(),
-            specification.resultType() instanceof VariableType.Named named
-                    && parameters.stream().noneMatch(RoutineDescriptor.Parameter::isOutput)
-                    && createTypeResolver().findRowType(named) != null
-                ? requireNonNull(context.getNames().resolveType(named.name()).rowType()).name()
-                : null,
+            resultRow == null ? null : resultRow.name(),
             resolveSearchPath(specification),
             specification.isSecurityDefiner(),
             true,
@@ -559,10 +557,10 @@ public record ObjectBinder(BindContext context) {
     if (type == null) {
       throw createDefinitionError("function result type must be specified");
     }
-    List<ResultColumn> fields = createTypeResolver().findRowType(type);
-    return fields == null
+    RowType row = createTypeResolver().findResultRow(type);
+    return row == null
         ? List.of(new RoutineDescriptor.Column("", resolveScalarType(type)))
-        : fields.stream()
+        : row.fields().stream()
             .map(field -> new RoutineDescriptor.Column(field.name(), field.type()))
             .toList();
   }

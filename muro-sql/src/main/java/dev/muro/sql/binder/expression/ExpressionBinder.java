@@ -369,7 +369,7 @@ public sealed class ExpressionBinder permits SpellingRecorder {
       return countNodes(
           new RowComparisons(builder, this).bindComparison(operator.symbol(), left, right));
     }
-    List<Expression> values = bindAll(operands);
+    List<Expression> values = bindAll(InfiniteBounds.adaptOperands(operator));
     Expression extensionCall =
         new ExtensionCallBinder(context).bindOperator(operator.symbol(), values);
     return extensionCall != null ? extensionCall : builder.buildOperator(operator.symbol(), values);

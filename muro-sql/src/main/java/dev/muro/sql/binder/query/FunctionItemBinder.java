@@ -123,7 +123,7 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
     FromItem.Alias alias = FromBinder.getAlias(item.alias(), item.call().getQualifiedName().name());
     Relation rows = new RoutineCallBinder(context).planRows(call);
     String tableName = call.routine().resultTableName();
-    if (tableName != null && context.getNames().getCatalog().containsName(tableName)) {
+    if (tableName != null && context.getNames().getCatalog().findTable(tableName).isPresent()) {
       TableDescriptor table = context.getNames().getCatalog().getTable(tableName);
       context.recordFromItem(item, alias, table);
       return new TableRowBinder(context, table, alias)
