@@ -19,6 +19,7 @@ import dev.muro.allocator.search.LayoutProposal;
 import dev.muro.allocator.search.MoveLatency;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SearchMemory;
+import dev.muro.allocator.search.TimeScales;
 import dev.muro.allocator.workload.HintMissFilter;
 import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.SampleWindow;
@@ -250,8 +251,7 @@ final class GlobalAllocator {
             : ticksSinceRound
                 >= Math.max(
                     computeRoundTicks(),
-                    Math.min(
-                        roundSeconds / MAX_SEARCH_FRACTION, AllocationSearch.MAX_ELAPSED_SECONDS));
+                    Math.min(roundSeconds / MAX_SEARCH_FRACTION, TimeScales.WINDOW_SECONDS));
     if (due && !searching && executor.isReady()) {
       lastSuspectNodes = suspectNodes;
       ticksSinceRound = 0;

@@ -37,17 +37,11 @@ final class ClusteringSearch {
   private static final int MIN_ROW_COUNT = 60;
   private static final int MAX_ROW_COUNT = 400;
 
-  /** Above this locality the keys explain the traffic, and no rows are read. */
-  private static final double MAX_PRESENT_LOCALITY = 0.6;
-
   /** Five times the standard error of a locality from the fewest rows. */
-  private static final double MIN_LOCALITY_GAIN = 0.3;
+  static final double MIN_LOCALITY_GAIN = 0.3;
 
   /** A smaller difference of localities may be chance. */
   private static final double LOCALITY_TOLERANCE = 0.05;
-
-  /** Indexes with fewer remote requests are not worth a rewrite. */
-  private static final double MIN_REMOTE_SHARE = 0.3;
 
   /** The best {@code path} of a table, and the score per second that it would gain. */
   record Proposal(ClusteringPath path, double gain, double locality) {}
@@ -78,8 +72,9 @@ final class ClusteringSearch {
     }
 
     boolean isScattered() {
-      return remoteRequestsPerSecond >= MIN_REMOTE_SHARE * requestsPerSecond
-          && getLocality() <= MAX_PRESENT_LOCALITY;
+      // No path can localize more than the remote requests, or exceed a locality of 1.
+      return remoteRequestsPerSecond >= MIN_LOCALITY_GAIN * requestsPerSecond
+          && getLocality() <= 1 - MIN_LOCALITY_GAIN;
     }
   }
 

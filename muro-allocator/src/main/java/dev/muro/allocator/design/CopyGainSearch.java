@@ -21,9 +21,6 @@ public final class CopyGainSearch {
   /** A smaller share of the queries' score is within the planner's error. */
   private static final double MIN_RELATIVE_GAIN = 0.1;
 
-  /** A table's copy must gain this multiple of the price of storing it, since writes cost too. */
-  private static final double MIN_GAIN_PER_STORAGE_PRICE = 2;
-
   private CopyGainSearch() {}
 
   /**
@@ -61,7 +58,7 @@ public final class CopyGainSearch {
       double otherScore = scoreOf.applyAsDouble(others);
       double storagePrice =
           objective.computeScore(new Cost(0, 0, 0, 0, sumBytes(cluster, site, table), 0));
-      if (otherScore - score <= MIN_GAIN_PER_STORAGE_PRICE * storagePrice) {
+      if (otherScore - score <= storagePrice) {
         copied = others;
         score = otherScore;
       }

@@ -6,6 +6,7 @@ import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.NodeResources;
+import dev.muro.allocator.search.TimeScales;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
@@ -34,19 +35,6 @@ import org.jspecify.annotations.Nullable;
  * placement search what copies are worth to the analytic queries. Use it from one thread at a time.
  */
 public final class DesignSearch {
-  /** A rewrite's gain must last this long: longer than a spike. */
-  private static final double CONFIRMATION_SECONDS = 30;
-
-  /** A spike cannot make a column predict the sites, so a second sample confirms a path. */
-  private static final double PATH_CONFIRMATION_SECONDS = 10;
-
-  /** A longer gap between rounds is not evidence that a gain lasted. */
-  private static final double MAX_ELAPSED_SECONDS = 120;
-
-  /**
-   * A table gets no second rewrite of one kind for this long, whatever the first rewrite's outcome.
-   */
-  private static final double BACKOFF_SECONDS = 1800;
 
   /** The weight of the newest round in the copy gains. The others damp the planner's jumps. */
   private static final double COPY_GAIN_SMOOTHING = 0.3;
@@ -96,7 +84,7 @@ public final class DesignSearch {
   /** Runs one round. Start the rewrite that it returns. */
   public Result decide(Input input) {
     double elapsedSeconds =
-        Math.clamp(input.nowSeconds() - lastRoundSeconds, 0, MAX_ELAPSED_SECONDS);
+        Math.clamp(input.nowSeconds() - lastRoundSeconds, 0, TimeScales.SETTLED_SECONDS);
     lastRoundSeconds = input.nowSeconds();
     backoffEndSeconds.values().removeIf(seconds -> seconds < input.nowSeconds());
     AnalyticWorkload analytics =
@@ -128,7 +116,7 @@ public final class DesignSearch {
                     option.price()
                         <= Objects.requireNonNull(opportunities.get(Subject.of(option.change())))
                                 .forgoneScore()
-                            + option.gain() * CONFIRMATION_SECONDS)
+                            + option.gain() * TimeScales.LASTING_SECONDS)
             .flatMap(
                 option ->
                     Families.listRewriteSpans(input.environment().catalog(), option.change())
@@ -263,8 +251,8 @@ public final class DesignSearch {
       continued.put(Subject.of(option.change()), next);
       double confirmationSeconds =
           option.change() instanceof LayoutChange.ReclusterTables
-              ? PATH_CONFIRMATION_SECONDS
-              : CONFIRMATION_SECONDS;
+              ? TimeScales.WINDOW_SECONDS
+              : TimeScales.LASTING_SECONDS;
       if (mayStart.test(option.change())
           && next.seconds() >= confirmationSeconds
           && next.forgoneScore() >= option.price()) {
@@ -283,7 +271,8 @@ public final class DesignSearch {
                     : Stream.of(change))
         .forEach(
             change ->
-                backoffEndSeconds.put(Subject.of(change), lastRoundSeconds + BACKOFF_SECONDS));
+                backoffEndSeconds.put(
+                    Subject.of(change), lastRoundSeconds + TimeScales.MEMORY_SECONDS));
     return chosen.map(
         option ->
             new Decision(

@@ -1,5 +1,6 @@
 package dev.muro.allocator.design;
 
+import dev.muro.allocator.search.Margins;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.LayoutChange;
@@ -35,19 +36,11 @@ import java.util.stream.Stream;
  * plans.
  */
 final class FragmentationSearch {
-  /** A narrower column costs less to carry along than the key of another part. */
-  private static final double MIN_COLUMN_BYTES = 128;
 
   /** Below this, a rewrite disturbs the clients more than a group of its own relieves them. */
   private static final double MIN_GROUP_BYTES = 512;
 
   private static final int MAX_WIDE_COLUMN_COUNT = 4;
-
-  /** A change must lower the score of the table's statements by this fraction. */
-  private static final double MIN_RELATIVE_GAIN = 0.2;
-
-  /** A slice for a query's condition must exclude most rows. */
-  private static final double MAX_SLICE_SHARE = 0.25;
 
   /** A row stays in the caches for about this long after a read. */
   private static final double RESIDENCE_SECONDS = 300;
@@ -115,7 +108,7 @@ final class FragmentationSearch {
     }
     return options.stream()
         .max(Comparator.comparingDouble(RewriteOption::gain))
-        .filter(option -> option.gain() > MIN_RELATIVE_GAIN * presentScore);
+        .filter(option -> option.gain() > Margins.DEFAULT.leader() * presentScore);
   }
 
   private Optional<RewriteOption> evaluateChange(
@@ -176,7 +169,7 @@ final class FragmentationSearch {
         IntStream.range(0, columnBytes.length)
             .filter(
                 column ->
-                    columnBytes[column] >= MIN_COLUMN_BYTES
+                    columnBytes[column] >= RowCosts.ENTRY_BYTES
                         && !table.getClusteredIndex().columns().contains(column))
             .boxed()
             .sorted(
@@ -256,12 +249,7 @@ final class FragmentationSearch {
             if (time == null) {
               continue;
             }
-            Bytes encoded = KeyCodec.encode(time);
-            long selectedCount =
-                encodeSample(column.index()).filter(value -> value.compareTo(encoded) >= 0).count();
-            if (selectedCount < MAX_SLICE_SHARE * statistics.sampleRows().size()) {
-              slicings.add(addBound(column.index(), encoded));
-            }
+            slicings.add(addBound(column.index(), KeyCodec.encode(time)));
           }
         }
       }
@@ -282,10 +270,6 @@ final class FragmentationSearch {
     Set<Bytes> bounds = new TreeSet<>(LayoutChange.Fragment.of(table).sliceBounds());
     bounds.add(bound);
     return new Slicing(column, List.copyOf(bounds));
-  }
-
-  private Stream<Bytes> encodeSample(int column) {
-    return statistics.sampleRows().stream().map(row -> KeyCodec.encode(new Object[] {row[column]}));
   }
 
   private double computeShortScore(TableLayout layout) {

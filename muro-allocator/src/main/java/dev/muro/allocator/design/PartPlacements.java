@@ -20,10 +20,6 @@ import java.util.function.Predicate;
  * reads of the other columns local.
  */
 final class PartPlacements {
-  /**
-   * With fewer remote requests, ranges of rows have their own sites, and those serve them better.
-   */
-  private static final double MIN_SHARED_FRACTION = 0.3;
 
   private final DesignSearch.Input input;
   private final TableDescriptor table;
@@ -38,7 +34,7 @@ final class PartPlacements {
     this.table = table;
     boolean isShared =
         input.cluster().policy().mode().isJoint()
-            && sharedFraction >= MIN_SHARED_FRACTION
+            && sharedFraction >= ClusteringSearch.MIN_LOCALITY_GAIN
             && table.parentKey() == null
             && !table.layout().isSliced();
     this.uses = isShared ? uses : List.of();

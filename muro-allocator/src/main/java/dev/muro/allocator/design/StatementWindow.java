@@ -1,5 +1,6 @@
 package dev.muro.allocator.design;
 
+import dev.muro.allocator.search.TimeScales;
 import dev.muro.common.SiteId;
 import dev.muro.planner.workload.StatementCount;
 import java.util.ArrayList;
@@ -9,8 +10,6 @@ import java.util.Map;
 
 /** The rates of each site's statements, as exponentially weighted means. */
 public final class StatementWindow {
-  /** Long enough to hold several executions of an audit that takes a minute. */
-  private static final double MEMORY_SECONDS = 300;
 
   private static final int MAX_ENTRY_COUNT = 2_000;
 
@@ -58,7 +57,7 @@ public final class StatementWindow {
                     entry.latest().isAnalytic(),
                     entry.executionCount() / seconds,
                     entry.rowCount() / seconds)));
-    double factor = Math.exp(-elapsedSeconds / MEMORY_SECONDS);
+    double factor = Math.exp(-elapsedSeconds / TimeScales.PAUSE_SECONDS);
     observedSeconds *= factor;
     entries.replaceAll(
         (_, entry) ->

@@ -15,8 +15,6 @@ import java.util.TreeMap;
  * time, and start every decision that it returns.
  */
 public final class AllocationSearch {
-  /** A longer gap between rounds is not evidence that an opportunity lasted. */
-  public static final double MAX_ELAPSED_SECONDS = 10;
 
   private final MoveHistories histories;
   private final MoveEvaluator evaluator = new MoveEvaluator();
@@ -34,7 +32,7 @@ public final class AllocationSearch {
    * groups, then loads and sizes, then merges. A group gets at most one decision.
    */
   public List<Decision> decide(ClusterState cluster, Workload workload, double nowSeconds) {
-    double elapsedSeconds = Math.clamp(nowSeconds - lastRoundSeconds, 0, MAX_ELAPSED_SECONDS);
+    double elapsedSeconds = Math.clamp(nowSeconds - lastRoundSeconds, 0, TimeScales.WINDOW_SECONDS);
     lastRoundSeconds = nowSeconds;
     RoundContext.Times times =
         new RoundContext.Times(nowSeconds, elapsedSeconds, workload.durationSeconds());

@@ -187,8 +187,7 @@ final class BulkLoadPlanner {
     MoveHistory history = round.histories.getHistory(group);
     return !history.isPlacedByLoad()
         && loadedKeySpaceIdsByGroup.containsKey(group.id())
-        && (group.spans().size() == 1
-            || history.getQuietSeconds() < SitePressure.CONFIRMATION_SECONDS);
+        && (group.spans().size() == 1 || history.getQuietSeconds() < TimeScales.WINDOW_SECONDS);
   }
 
   /**

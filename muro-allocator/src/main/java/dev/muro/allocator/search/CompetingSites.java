@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * site continued, and what their spikes have cost without the leader.
  */
 final class CompetingSites {
-  /** Several spikes long. The copies of the sites stay as long. */
-  static final double RETENTION_SECONDS = 900;
 
   private record Spikes(PaybackRule.Evidence evidence, double lastSeconds, boolean recurs) {}
 
@@ -102,7 +100,9 @@ final class CompetingSites {
   }
 
   private void removeExpiredSites(double nowSeconds) {
-    lastBusiestSeconds.values().removeIf(seconds -> nowSeconds - seconds > RETENTION_SECONDS);
+    lastBusiestSeconds
+        .values()
+        .removeIf(seconds -> nowSeconds - seconds > TimeScales.RECURRENCE_SECONDS);
   }
 
   /**
@@ -112,7 +112,8 @@ final class CompetingSites {
   PaybackRule.Evidence recordForgoneGain(SiteId site, double gain, RoundContext.Times times) {
     spikesBySite
         .values()
-        .removeIf(spikes -> times.nowSeconds() - spikes.lastSeconds() > RETENTION_SECONDS);
+        .removeIf(
+            spikes -> times.nowSeconds() - spikes.lastSeconds() > TimeScales.RECURRENCE_SECONDS);
     Spikes earlier = spikesBySite.get(site);
     PaybackRule.Evidence sum =
         new PaybackRule.Evidence(

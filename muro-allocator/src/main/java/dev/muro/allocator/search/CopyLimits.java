@@ -15,11 +15,11 @@ final class CopyLimits {
   /** A node runs no more snapshots at once, so further ones would wait and block their groups. */
   private static final int MAX_COPY_COUNT = 4;
 
-  /** Such a copy takes a few round trips, and so does not wait behind large ones. */
-  private static final long MAX_UNCOUNTED_BYTES = 4L << 20;
+  /** Such a copy takes a few round trips, so it needs no payback and waits for no other. */
+  static final long MAX_NEGLIGIBLE_BYTES = 4L << 20;
 
-  /** On a link, a smaller copy counts proportionally less: it ends before the next round. */
-  private static final double FULL_LINK_COPY_BYTES = 64 << 20;
+  /** What the pacer allows one copy, on any link. */
+  static final double BYTES_PER_SECOND = 60e6;
 
   private sealed interface Resource {}
 
@@ -57,8 +57,13 @@ final class CopyLimits {
 
   /** Returns whether {@code target} needs no copy of {@code group}, or only a tiny one. */
   static boolean isNegligible(GroupState group, Assignment target) {
-    return group.sizeBytes() <= MAX_UNCOUNTED_BYTES
+    return group.sizeBytes() <= MAX_NEGLIGIBLE_BYTES
         || group.assignment().voters().containsAll(target.voters());
+  }
+
+  /** Returns whether two copies of {@code group} end before the round after a split would begin. */
+  static boolean isCopiedWithinRound(GroupState group) {
+    return 2 * group.sizeBytes() / BYTES_PER_SECOND <= TimeScales.ROUND_SECONDS;
   }
 
   /** Counts the copies that bring {@code group} to {@code target}, unless a limit is reached. */
@@ -73,7 +78,8 @@ final class CopyLimits {
   }
 
   private void addCopies(GroupState group, List<Resource> resources) {
-    double linkCount = Math.min(1, group.sizeBytes() / FULL_LINK_COPY_BYTES);
+    // A copy of under a second takes only that fraction of its link.
+    double linkCount = Math.min(1, group.sizeBytes() / BYTES_PER_SECOND);
     resources.forEach(
         resource ->
             copyCounts.merge(resource, resource instanceof SiteLink ? linkCount : 1, Double::sum));
@@ -83,7 +89,8 @@ final class CopyLimits {
   private List<Resource> listResources(GroupState group, Assignment target) {
     List<Resource> resources = new ArrayList<>();
     for (NodeId voter : target.voters()) {
-      if (group.sizeBytes() > MAX_UNCOUNTED_BYTES && !group.assignment().voters().contains(voter)) {
+      if (group.sizeBytes() > MAX_NEGLIGIBLE_BYTES
+          && !group.assignment().voters().contains(voter)) {
         NodeId sender =
             voter.equals(target.leader())
                 ? Collections.min(

@@ -15,13 +15,11 @@ import java.util.TreeMap;
  * Collects the points of the {@link CpuCurves} from the periods in which a node's work is steady.
  */
 final class CpuCurveFitter {
-  /** The shortest sample window, whose rates lag behind the utilization by as much. */
-  private static final double PERIOD_SECONDS = 10;
 
-  /** A period counts if the work of both adjacent periods is within this factor of its own. */
-  private static final double MAX_STEADY_RATIO = 1.2;
-
-  /** The ratio of the highest to the lowest work that share a point. */
+  /**
+   * The ratio of the highest to the lowest work that share a point. A period counts if both
+   * adjacent ones would share its point.
+   */
   private static final double LEVEL_RATIO = 1.5;
 
   /** A point is the median of this many periods, which omits compilation and single audits. */
@@ -92,7 +90,7 @@ final class CpuCurveFitter {
           }
         });
     periodSeconds += seconds;
-    if (periodSeconds >= PERIOD_SECONDS) {
+    if (periodSeconds >= TimeScales.WINDOW_SECONDS) {
       Map<NodeId, List<Point>> pointsByNode = new TreeMap<>();
       nodes.forEach(
           (id, node) ->
@@ -120,7 +118,7 @@ final class CpuCurveFitter {
         && node.periods.stream()
             .allMatch(
                 period ->
-                    middle.computeLogDistance(period.workCores()) < Math.log(MAX_STEADY_RATIO))) {
+                    middle.computeLogDistance(period.workCores()) < Math.log(LEVEL_RATIO) / 2)) {
       addSteadyPeriod(node, middle);
     }
     return node.periodsByLevel.isEmpty() && isUsable(last)

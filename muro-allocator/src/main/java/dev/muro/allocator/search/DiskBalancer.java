@@ -20,11 +20,6 @@ import java.util.stream.Stream;
  * least per freed byte first.
  */
 final class DiskBalancer {
-  /** The copies of a file system that are priced in one round: the coldest. */
-  private static final int MAX_CANDIDATE_COUNT = 8;
-
-  /** A smaller copy frees too little for a move. */
-  private static final long MIN_MOVED_BYTES = GroupState.MIN_SPLIT_BYTES;
 
   private record Copy(GroupState group, NodeId node) {}
 
@@ -46,7 +41,7 @@ final class DiskBalancer {
     Map<FileSystems.Key, List<Copy>> copiesByFileSystem = new TreeMap<>();
     for (GroupState group : round.cluster.groups()) {
       for (NodeId node : group.assignment().voters()) {
-        if (group.sizeBytes() >= MIN_MOVED_BYTES
+        if (group.sizeBytes() >= GroupState.MIN_SPLIT_BYTES
             && round.disks.getExcessBytes(node) > 0
             && (!hasPeak || round.disks.isNearlyFull(node))
             && !round.cluster.hasSuspectVoter(group.assignment())
@@ -76,7 +71,6 @@ final class DiskBalancer {
                         round.loads.getWorkload(copy.group()).traffic().getRequestsPerSecond()
                             / copy.group().sizeBytes()))
             .flatMap(copy -> findOption(copy).stream())
-            .limit(MAX_CANDIDATE_COUNT)
             .sorted(
                 Comparator.comparing(this::removesStandbyCopy)
                     .thenComparingDouble(Option::scorePerByte))
@@ -159,7 +153,7 @@ final class DiskBalancer {
                     .noneMatch(former -> round.disks.sharesFileSystem(former, node))
                 && (!leads
                     || round.loads.countLeaderShares(node) + round.loads.countLeaderShares(group)
-                        < LoadBalancer.MAX_NEW_LEADER_SHARES);
+                        < NodeLoads.MAX_SHARES);
     return sites.stream()
         .flatMap(
             site ->

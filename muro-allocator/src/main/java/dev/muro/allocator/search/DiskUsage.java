@@ -27,7 +27,7 @@ final class DiskUsage {
   private static final double MAX_RESERVE_FRACTION = 0.5;
 
   /** The quota as a fraction of the capacity without the reserve. */
-  private static final double QUOTA_FRACTION = 0.9;
+  static final double QUOTA_FRACTION = 0.9;
 
   /** The least quota and limit as multiples of the proportional share, if all disks are full. */
   private static final double QUOTA_SHARES = 1.06;

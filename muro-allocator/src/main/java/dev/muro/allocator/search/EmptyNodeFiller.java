@@ -2,6 +2,7 @@ package dev.muro.allocator.search;
 
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.cost.PlacementCosts;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,8 @@ final class EmptyNodeFiller {
       for (NodeId node : receivers) {
         boolean hasShare =
             !isLoading
-                && meanFraction * round.disks.getCapacityBytes(node) > SizeLimits.MIN_LIMIT_BYTES;
+                && meanFraction * round.disks.getCapacityBytes(node)
+                    > PlacementCosts.UNRELATED_ROWS_GROUP_BYTES;
         boolean hasDeficit =
             round.histories.fileSystems.confirmDeficit(
                 FileSystems.Key.of(round.cluster, node),

@@ -16,18 +16,11 @@ final class FileSystems {
   /** Several compactions of a load. Other programs' files count after one or two such periods. */
   private static final double PERIOD_SECONDS = 600;
 
-  /**
-   * A file system that refuses new data, or is empty beside others, for this long will remain so.
-   */
-  private static final double CONFIRMATION_SECONDS = 60;
+  /** A file system that has refused new data for this long has no more than its present capacity. */
+private static final double MAX_LOW_SECONDS = 60;
 
-  /** An uneven load leaves no file system with so little. */
+/** An uneven load leaves no file system with so little. */
   private static final double EMPTY_SHARES = 0.25;
-
-  private static final double FILLED_SHARES = 0.9;
-
-  /** Longer than the leaders of a split group report its bytes twice. */
-  private static final double EXCESS_CONFIRMATION_SECONDS = 15;
 
   /** A node that reports no file system has one of its own. */
   record Key(long id, boolean isReported) implements Comparable<Key> {
@@ -75,7 +68,7 @@ final class FileSystems {
     boolean isLow =
         totalBytes > 0 && DiskSpace.classify(freeBytes, totalBytes) != DiskSpace.AVAILABLE;
     window.lowSeconds = isLow ? window.lowSeconds + elapsedSeconds : 0;
-    if (window.lowSeconds >= CONFIRMATION_SECONDS) {
+    if (window.lowSeconds >= MAX_LOW_SECONDS) {
       window.lowSeconds = 0;
       window.elapsedSeconds = 0;
       window.previousMaxBytes = 0;
@@ -87,7 +80,7 @@ final class FileSystems {
 
   /**
    * Records that {@code key} has {@code shareCount} times its share of its site's bytes, and
-   * returns whether it is being filled: from a minute of being nearly empty, until it has most of
+   * returns whether it is being filled: once it has stayed nearly empty, and until it has most of
    * its share.
    */
   boolean confirmDeficit(Key key, double shareCount, double elapsedSeconds) {
@@ -96,15 +89,18 @@ final class FileSystems {
       return false;
     }
     boolean hasDeficit =
-        shareCount < (window.emptySeconds >= CONFIRMATION_SECONDS ? FILLED_SHARES : EMPTY_SHARES);
+        shareCount
+            < (window.emptySeconds >= TimeScales.PROVEN_SECONDS
+                ? DiskUsage.QUOTA_FRACTION
+                : EMPTY_SHARES);
     window.emptySeconds = hasDeficit ? window.emptySeconds + elapsedSeconds : 0;
-    return window.emptySeconds >= CONFIRMATION_SECONDS;
+    return window.emptySeconds >= TimeScales.PROVEN_SECONDS;
   }
 
   /** Records whether {@code key} is above its limit, and returns whether that has lasted. */
   boolean confirmExcess(Key key, boolean hasExcess, double elapsedSeconds) {
     Window window = Objects.requireNonNull(windows.get(key));
     window.excessSeconds = hasExcess ? window.excessSeconds + elapsedSeconds : 0;
-    return window.excessSeconds >= EXCESS_CONFIRMATION_SECONDS;
+    return window.excessSeconds >= TimeScales.TRANSIENT_SECONDS;
   }
 }

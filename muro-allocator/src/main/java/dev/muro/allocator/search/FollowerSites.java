@@ -23,12 +23,6 @@ import java.util.function.ToIntFunction;
  * journal/follower-sites.md.
  */
 final class FollowerSites {
-  private static final double TYPICAL_WRITE_BYTES = 500;
-
-  /** Each change lowers the sum of all prices, so the passes end; this only bounds their time. */
-  private static final int MAX_PASS_COUNT = 4;
-
-  private static final int CANDIDATE_COUNT = 5;
 
   private final PlacementCosts costs;
   private final Objective objective;
@@ -55,7 +49,8 @@ final class FollowerSites {
       nearest.forEach(site -> unusedShares.merge(site, -1.0, Double::sum));
     }
     boolean hasChanged = sites.size() > 3;
-    for (int pass = 0; hasChanged && pass < MAX_PASS_COUNT; pass++) {
+    // Each change lowers the sum of all prices, so the passes end.
+    while (hasChanged) {
       hasChanged = false;
       for (SiteId leader : sites) {
         hasChanged |= improveSecondFollower(leader, othersByDistance.apply(leader));
@@ -96,9 +91,18 @@ final class FollowerSites {
     List<SiteId> followers = requireNonNull(followersByLeader.get(leader));
     SiteId previous = followers.getLast();
     SiteId best = previous;
-    for (SiteId site : others.subList(1, Math.min(others.size(), 1 + CANDIDATE_COUNT))) {
-      if (computeCommitScore(leader, site) < computeCommitScore(leader, best)) {
+    double bestScore = computeCommitScore(leader, previous);
+    for (SiteId site : others.subList(1, others.size())) {
+      double score = computeCommitScore(leader, site);
+      if (score < bestScore) {
         best = site;
+        bestScore = score;
+      } else if (countExcessSites(createPlacement(leader, best), List.of()) == 0
+          && costs.model().network().getRoundTripSeconds(leader, site)
+              > costs.model().network().getRoundTripSeconds(leader, best)
+                  + costs.model().network().getRoundTripSeconds(followers.getFirst(), best)) {
+        // The round trip to this site alone costs more than both of the best one.
+        break;
       }
     }
     followers.set(1, best);
@@ -109,13 +113,17 @@ final class FollowerSites {
 
   private double computeCommitScore(SiteId leader, SiteId secondFollower) {
     SiteId standby = getFollowers(leader).getFirst();
-    Placement placement =
-        new Placement(leader, List.of(leader, standby, secondFollower), List.of());
+    Placement placement = createPlacement(leader, secondFollower);
     Cost commit =
         costs
-            .estimateReplication(placement, TYPICAL_WRITE_BYTES)
+            .estimateReplication(placement, 0)
             .then(costs.estimateFailoverDelay(standby, secondFollower))
             .then(costs.estimateApplyMisses(countExcessSites(placement, List.of())));
     return objective.computeScore(commit);
+  }
+
+  private Placement createPlacement(SiteId leader, SiteId secondFollower) {
+    return new Placement(
+        leader, List.of(leader, getFollowers(leader).getFirst(), secondFollower), List.of());
   }
 }

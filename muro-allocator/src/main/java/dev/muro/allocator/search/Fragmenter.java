@@ -17,21 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the parts of a group that would gain from a placement of their own. */
 final class Fragmenter {
-  /**
-   * A read-mostly family up to this size is copied whole to its readers, so that all its keys are
-   * local everywhere. A larger one is first cut by origin, which gains most of that for a fraction
-   * of the bytes.
-   */
-  private static final long MAX_REFERENCE_BYTES = 64L << 20;
 
   /** With this many samples, a value of the first key column is priced by itself. */
   private static final int MIN_BUCKET_SAMPLE_COUNT = 100;
-
-  /**
-   * The many spans of a cut by {@link OriginCensus} must make this further share of the samples
-   * local.
-   */
-  private static final double MIN_CENSUS_GAIN = 0.08;
 
   /** Some {@code spans} of a group, the placement they should have, and what that gains. */
   record Part(String description, List<Span> spans, Placement target, double gain) {}
@@ -128,7 +116,8 @@ final class Fragmenter {
 
   private List<Segmenter.Segment> findSegments(Family family, List<Observation> observations) {
     List<Segmenter.Segment> ranges = Segmenter.findSegments(observations);
-    double requiredCount = countLocal(ranges) + MIN_CENSUS_GAIN * observations.size();
+    // The many spans of a cut by value must be better by more than the sampling error.
+    double requiredCount = countLocal(ranges) + 2 * Math.sqrt(observations.size());
     return requiredCount > observations.size()
         ? ranges
         : census
@@ -199,7 +188,8 @@ final class Fragmenter {
       GroupState group, Placement current, Family family, List<Observation> observations) {
     List<Span> otherSpans =
         SpanSets.subtract(group.spans(), Families.toSpans(family, Bytes.EMPTY, null));
-    if (group.sizeBytes() > MAX_REFERENCE_BYTES && otherSpans.isEmpty()) {
+    // A cut by origin gains most of what copies would, for a fraction of the bytes.
+    if (!CopyLimits.isCopiedWithinRound(group) && otherSpans.isEmpty()) {
       return false;
     }
     // Written rows are first cut by origin, since leases leave their commits remote.

@@ -19,17 +19,6 @@ import java.util.stream.Stream;
 
 /** Returns detached rows to their family's group, and merges groups that need not be apart. */
 final class GroupMerger {
-  /** Longer than a group takes to act on the split that detached its rows. */
-  private static final double REJOIN_QUIET_SECONDS = 10;
-
-  /** Other groups are merged only after this long without a move or a gain to be had. */
-  private static final double MERGE_QUIET_SECONDS = 120;
-
-  /** Detached rows up to this size follow their anchor without the payback test. */
-  private static final long MAX_FOLLOWING_BYTES = 4L << 20;
-
-  /** Half of what would make {@link LoadBalancer} split the merged group again. */
-  private static final double MAX_MERGED_LEADER_SHARES = 0.8;
 
   /** What two groups must have in common, so that no rule would separate them again. */
   private record MergeKey(
@@ -59,7 +48,7 @@ final class GroupMerger {
     Map<RangeKey, GroupWorkload> firstRanges = new HashMap<>();
     for (GroupWorkload group : round.groups) {
       GroupState state = group.state();
-      if (!isQuiet(state, REJOIN_QUIET_SECONDS)
+      if (!isQuiet(state, TimeScales.WINDOW_SECONDS)
           || state.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
         continue;
       }
@@ -73,7 +62,7 @@ final class GroupMerger {
         rejoinAnchor(group, anchor.get());
 
       } else if (group.traffic().isSignificant()
-          && isQuiet(state, MERGE_QUIET_SECONDS)
+          && isQuiet(state, TimeScales.SETTLED_SECONDS)
           && !awaitsReturningClients(state)
           && !round.histories.pressure.hasSurgeElsewhere(getLeaderSite(state))) {
         // Without traffic, as at night, the reason for a split is unknown rather than gone.
@@ -106,6 +95,7 @@ final class GroupMerger {
   }
 
   private boolean mayMerge(GroupState target, GroupState source) {
+    // The result must stay under half of what would have it split again.
     // Noise takes such a node over its limit, and the balancer then halves one of its groups.
     boolean isNearLimit =
         round.loads.isSpreadWidely(getLeaderSite(target))
@@ -113,7 +103,7 @@ final class GroupMerger {
     return round.isIdle(target)
         && sizeLimits.fitsOneGroup(target, source)
         && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(source)
-            < (isNearLimit ? LoadBalancer.MIN_HALVED_SHARES / 2 : MAX_MERGED_LEADER_SHARES);
+            < (isNearLimit ? LoadBalancer.MIN_HALVED_SHARES : NodeLoads.MAX_SETTLED_SHARES) / 2;
   }
 
   private boolean isNeedlesslySpread(GroupWorkload group) {
@@ -187,10 +177,11 @@ final class GroupMerger {
         !group.traffic().isSignificant()
             && needsUnwrittenAnchor
             && round.histories.getHistory(state).hasProvenLeader();
-    if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
+    if (isQuiet(anchor, TimeScales.WINDOW_SECONDS)
         && !hasOwnClients
         && !mayBeWritten
-        && (sizeLimits.fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
+        && (sizeLimits.fitsOneGroup(anchor, state)
+            || state.sizeBytes() <= CopyLimits.MAX_NEGLIGIBLE_BYTES)
         && !round
             .getSearch(anchor)
             .exceedsCommitLimit(
@@ -246,8 +237,10 @@ final class GroupMerger {
     for (int index = 0; index + 1 < groups.size(); index += 2) {
       GroupState source = groups.get(index);
       GroupState target = groups.get(index + 1);
-      if (isQuiet(source, MERGE_QUIET_SECONDS)
-          && isQuiet(target, target.ownsLastKeys() ? REJOIN_QUIET_SECONDS : MERGE_QUIET_SECONDS)) {
+      if (isQuiet(source, TimeScales.SETTLED_SECONDS)
+          && isQuiet(
+              target,
+              target.ownsLastKeys() ? TimeScales.WINDOW_SECONDS : TimeScales.SETTLED_SECONDS)) {
         joinGroup(target, source, "the group's tables were dropped");
       }
     }
@@ -257,7 +250,7 @@ final class GroupMerger {
     Assignment nodes = target.assignment();
     if (source.assignment().hasSameVoters(nodes)) {
       round.mergeGroups(target, source, reason);
-    } else if (source.sizeBytes() <= MAX_FOLLOWING_BYTES) {
+    } else if (source.sizeBytes() <= CopyLimits.MAX_NEGLIGIBLE_BYTES) {
       round.reassignGroup(
           source,
           new Assignment(nodes.leader(), nodes.voters(), List.of()),

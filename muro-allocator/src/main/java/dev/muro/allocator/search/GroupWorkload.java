@@ -18,8 +18,6 @@ import java.util.stream.Collectors;
 
 /** A group with the sampled accesses to its spans, oldest first. */
 record GroupWorkload(GroupState state, List<Observation> observations, Traffic traffic) {
-  /** Three reports from each site, so that one late report does not look like a change. */
-  private static final double MIN_RECENT_SECONDS = 3;
 
   static GroupWorkload of(GroupState state, List<Observation> observations) {
     return new GroupWorkload(state, observations, Traffic.of(observations));
@@ -127,7 +125,7 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
                 factors.put(
                     origin,
                     1
-                        - Math.min(rates.getCount(), Traffic.MIN_SAMPLE_COUNT / 2)
+                        - Math.min(rates.getCount(), Traffic.MIN_PART_SAMPLE_COUNT)
                             * (rates.getAverage() - medianRate)
                             / rates.getSum());
               }
@@ -162,7 +160,7 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
   }
 
   private boolean hasFewSamplesFrom(SiteId site) {
-    return countSamplesFrom(site) < Traffic.MIN_SAMPLE_COUNT / 2;
+    return countSamplesFrom(site) < Traffic.MIN_PART_SAMPLE_COUNT;
   }
 
   private long countSamplesFrom(SiteId site) {
@@ -176,7 +174,8 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
   /** Returns whether one of the newest reports has an access from {@code origin}. */
   boolean hasRecentAccess(SiteId origin, double nowSeconds) {
     return observations.reversed().stream()
-        .takeWhile(observation -> nowSeconds - observation.receivedAtSeconds() < MIN_RECENT_SECONDS)
+        .takeWhile(
+            observation -> nowSeconds - observation.receivedAtSeconds() < TimeScales.RECENT_SECONDS)
         .anyMatch(observation -> observation.origin().equals(origin));
   }
 
@@ -193,7 +192,8 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
             observations.stream()
                 .filter(
                     observation ->
-                        times.nowSeconds() - observation.receivedAtSeconds() < MIN_RECENT_SECONDS
+                        times.nowSeconds() - observation.receivedAtSeconds()
+                                < TimeScales.RECENT_SECONDS
                             && observation.receivedAtSeconds()
                                 >= newestReportSeconds.getOrDefault(observation.origin(), 0.0))
                 .map(observation -> observation.multiplyRate(factor))
@@ -203,7 +203,7 @@ record GroupWorkload(GroupState state, List<Observation> observations, Traffic t
 
   /** Returns the group with only its newest accesses: as few as are significant. */
   GroupWorkload selectRecent(double nowSeconds, double windowSeconds) {
-    double seconds = MIN_RECENT_SECONDS;
+    double seconds = TimeScales.RECENT_SECONDS;
     Set<Integer> samples = new HashSet<>();
     int start = observations.size();
     for (; start > 0; start--) {

@@ -17,13 +17,7 @@ import java.util.TreeMap;
  */
 record KeyCuts(List<Bytes> suffixes, double largestShare) {
   /** The most key columns in a cut. */
-  private static final int MAX_DEPTH = 3;
-
-  /**
-   * A cut with fewer columns keeps more related rows together. It is taken if no part then exceeds
-   * the mean by more than this factor.
-   */
-  private static final double MAX_IMBALANCE = 1.2;
+  static final int MAX_DEPTH = 3;
 
   /**
    * Returns the shortest prefixes that cut {@code weightsBySuffix} into {@code partCount} parts. A
@@ -32,11 +26,12 @@ record KeyCuts(List<Bytes> suffixes, double largestShare) {
   static KeyCuts findShortest(Map<Bytes, Double> weightsBySuffix, double partCount) {
     KeyCuts cuts = findAtDepth(weightsBySuffix, 1, partCount);
     for (int depth = 2;
-        depth <= MAX_DEPTH && cuts.largestShare() > MAX_IMBALANCE / partCount;
+        depth <= MAX_DEPTH && cuts.largestShare() > NodeLoads.MAX_SHARES / partCount;
         depth++) {
       KeyCuts deeper = findAtDepth(weightsBySuffix, depth, partCount);
       cuts =
-          cuts.suffixes().isEmpty() || deeper.largestShare() * MAX_IMBALANCE < cuts.largestShare()
+          cuts.suffixes().isEmpty()
+                  || deeper.largestShare() * NodeLoads.MAX_SHARES < cuts.largestShare()
               ? deeper
               : cuts;
     }

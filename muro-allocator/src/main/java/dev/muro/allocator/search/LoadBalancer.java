@@ -9,29 +9,9 @@ import java.util.Optional;
 
 /** Spreads a group's load over the nodes of its sites, by splitting it and by moving its copies. */
 final class LoadBalancer {
-  /** A group that is being placed is split if its leader needs more shares of a node than this. */
-  static final double MAX_NEW_LEADER_SHARES = 1.1;
-
-  /** A node whose leaders need more shares than this gives up one of them, or a part of one. */
-  static final double MAX_NODE_SHARES = 1.3;
-
-  /** Above this many shares, the imbalance itself may be what saturates a node. */
-  private static final double MAX_POSTPONED_NODE_SHARES = 2;
-
-  /**
-   * A settled group with only the samples of the window is split above this many shares, which
-   * exceeds their noise.
-   */
-  private static final double MAX_NOISY_LEADER_SHARES = 1.6;
 
   /** Halving a lighter group would not let it fit on another node either. */
   static final double MIN_HALVED_SHARES = 0.4;
-
-  /** An uneven cut shows within this time. Later, only noise takes a part over the lower limit. */
-  private static final double PART_CORRECTION_SECONDS = 120;
-
-  /** What the pacer allows one copy, on any link. */
-  static final double MAX_COPY_BYTES_PER_SECOND = 60e6;
 
   private final RoundContext round;
 
@@ -84,7 +64,7 @@ final class LoadBalancer {
         !parts.isEmpty() || rebalancing.isPresent(), round.times.elapsedSeconds());
     // Of a node's groups, the smallest goes first.
     boolean awaitsSmallerGroups =
-        history.getImbalanceSeconds() < 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+        history.getImbalanceSeconds() < 2 * group.sizeBytes() / CopyLimits.BYTES_PER_SECOND
             && !(isPartOfPaidSplit(group) && isSmallestPart(group));
     if (movesLeader && awaitsSmallerGroups) {
       round.histories.pressure.recordBalancing(site);
@@ -152,7 +132,7 @@ final class LoadBalancer {
     }
     double seconds = round.histories.getHistory(group).getImbalanceSeconds();
     double partBytes = (double) group.sizeBytes() / partCount;
-    return seconds >= partBytes / MAX_COPY_BYTES_PER_SECOND
+    return seconds >= partBytes / CopyLimits.BYTES_PER_SECOND
         && round.cluster.listServingNodes(round.topology.getSiteOf(leader)).stream()
             .filter(node -> !group.assignment().voters().contains(node))
             .filter(node -> !round.cluster.getResources(node).isSaturatedByRequests())
@@ -207,7 +187,7 @@ final class LoadBalancer {
   private double choosePartCount(
       GroupState group, SiteId site, double smoothedShares, boolean movesLeader) {
     MoveHistory history = round.histories.getHistory(group);
-    if (history.isUnsettled() && smoothedShares > MAX_NEW_LEADER_SHARES) {
+    if (history.isUnsettled() && smoothedShares > NodeLoads.MAX_SHARES) {
       // Rounding errors must not add a part.
       return Math.min(Math.ceil(smoothedShares), round.cluster.countServingNodes(site));
     }
@@ -215,10 +195,10 @@ final class LoadBalancer {
     double shareCount = hasProfile ? round.loads.countLeaderShares(group) : smoothedShares;
     boolean isExact =
         hasProfile
-            || (history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS);
+            || (history.isSplitForLoad() && history.getIdleSeconds() < TimeScales.SETTLED_SECONDS);
     NodeId leader = group.assignment().leader();
-    double maxExactShares = Math.max(MAX_NODE_SHARES, round.loads.getMaxLeaderShares(leader));
-    if (shareCount > (isExact ? maxExactShares : MAX_NOISY_LEADER_SHARES)) {
+    double maxExactShares = round.loads.getMaxLeaderShares(leader);
+    if (shareCount > (isExact ? maxExactShares : NodeLoads.MAX_SETTLED_SHARES)) {
       // A part of a spread region gives up only its excess.
       return history.isSplitForLoad() && shareCount < 2
           ? shareCount
@@ -241,7 +221,7 @@ final class LoadBalancer {
     return !round.cluster.getResources(leader).isSaturated()
         || CopyLimits.isNegligible(group, target)
         || round.loads.isOverloaded(leader)
-        || round.loads.countLeaderShares(leader) > MAX_POSTPONED_NODE_SHARES
+        || round.loads.countLeaderShares(leader) > NodeLoads.OVERLOAD_SHARES
         || round.histories.pressure.isAtPeak(round.topology.getSiteOf(leader));
   }
 

@@ -16,11 +16,6 @@ import java.util.stream.Collectors;
 
 /** Cuts a group's rows into ranges of equal load, so that several nodes of a site can lead them. */
 final class LoadSplitter {
-  /**
-   * A split is useless if one part keeps this share of the load, through a hot row or two-phase
-   * commits.
-   */
-  private static final double MAX_PART_SHARE = 0.9;
 
   private LoadSplitter() {}
 
@@ -62,7 +57,10 @@ final class LoadSplitter {
                             .toList()))
             .max()
             .orElseThrow();
-    return largestCores >= MAX_PART_SHARE * coresOf.applyAsDouble(busiest.getValue())
+    // A hot row or two-phase commits can leave one part nearly all of the load.
+    return largestCores
+            >= (1 - NodeLoads.computeMinRelief(NodeLoads.MAX_SHARES))
+                * coresOf.applyAsDouble(busiest.getValue())
         ? List.of()
         : parts.subList(1, parts.size());
   }

@@ -10,14 +10,6 @@ import java.util.List;
 final class LullDetector {
   private static final double MAX_LULL_RATE_FRACTION = 0.6;
 
-  /** After this long, the lower rate is the usual one. */
-  private static final double MAX_LULL_SECONDS = 300;
-
-  /** The same while the leader's own site still sends requests. */
-  private static final double MAX_SLOWDOWN_SECONDS = 20;
-
-  private static final double RATE_MEMORY_SECONDS = 300;
-
   /** The logarithm keeps a peak from raising it much. */
   private double meanLogRate;
 
@@ -40,13 +32,15 @@ final class LullDetector {
     lullProgress =
         isLow
             ? lullProgress
-                + elapsedSeconds / (hasLocalClients ? MAX_SLOWDOWN_SECONDS : MAX_LULL_SECONDS)
+                + elapsedSeconds
+                    / (hasLocalClients ? TimeScales.SPIKE_SECONDS : TimeScales.PAUSE_SECONDS)
             : 0;
     if (isLow && lullProgress < 1) {
       return true;
     }
     lullProgress = 0;
-    observedSeconds = Math.min(RATE_MEMORY_SECONDS, (isLow ? 0 : observedSeconds) + elapsedSeconds);
+    observedSeconds =
+        Math.min(TimeScales.PAUSE_SECONDS, (isLow ? 0 : observedSeconds) + elapsedSeconds);
     if (observedSeconds > 0) {
       meanLogRate +=
           (Math.log1p(requestsPerSecond) - meanLogRate) * elapsedSeconds / observedSeconds;

@@ -16,18 +16,9 @@ import java.util.stream.Collectors;
  * model has predicted to gain but that loses.
  */
 final class MoveEvaluator {
-  /** Hints, caches and leases follow a move within this time. */
-  private static final double WARM_UP_SECONDS = 3;
 
   /** The move's record is completed 12 s after its end, and this measurement must precede that. */
   private static final double MEASURED_SECONDS = 5;
-
-  private static final double RETENTION_SECONDS = 60;
-
-  /**
-   * A move loses if the latency exceeds this multiple twice in a row. Load causes smaller rises.
-   */
-  private static final double LOSS_FACTOR = 1.25;
 
   private static final class Trial {
     private final Decision decision;
@@ -79,18 +70,20 @@ final class MoveEvaluator {
   /** Continues the trials. {@code damagedGroups} are measured, but not moved. */
   void evaluateMoves(RoundContext round, Workload workload, Set<GroupId> damagedGroups) {
     double nowSeconds = round.times.nowSeconds();
-    results.values().removeIf(result -> nowSeconds - result.nowSeconds() > RETENTION_SECONDS);
+    results
+        .values()
+        .removeIf(result -> nowSeconds - result.nowSeconds() > TimeScales.SETTLED_SECONDS);
     for (GroupState group : round.cluster.groups()) {
       Trial trial = trials.get(group.id());
       if (trial != null && !round.cluster.pendingMoves().containsKey(group.id())) {
-        trial.startSeconds = Math.min(trial.startSeconds, nowSeconds + WARM_UP_SECONDS);
+        trial.startSeconds = Math.min(trial.startSeconds, nowSeconds + TimeScales.RECENT_SECONDS);
         if (nowSeconds >= trial.startSeconds + MEASURED_SECONDS) {
           LatencySummary.measure(workload, group.spans(), trial.startSeconds)
               .ifPresent(after -> judgeMove(round, trial, group, after, damagedGroups));
         }
       }
     }
-    trials.values().removeIf(trial -> nowSeconds - trial.startSeconds > RETENTION_SECONDS);
+    trials.values().removeIf(trial -> nowSeconds - trial.startSeconds > TimeScales.SETTLED_SECONDS);
   }
 
   private void judgeMove(
@@ -103,7 +96,8 @@ final class MoveEvaluator {
     results.putIfAbsent(
         trial.decision,
         new Result(new MoveLatency(trial.before.meanMillis(), after.meanMillis()), nowSeconds));
-    boolean loses = after.exceeds(trial.before, LOSS_FACTOR);
+    // The way back must gain its margin twice in a row.
+    boolean loses = after.exceeds(trial.before, 1 / (1 - Margins.DEFAULT.leader()));
     if (loses && !trial.hasLostOnce) {
       trial.hasLostOnce = true;
       trial.startSeconds = nowSeconds;

@@ -14,10 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link MoveHistory} of every group. */
 final class MoveHistories {
-  /** A group that has not been reported for this long has been merged into another. */
-  private static final double RETENTION_SECONDS = 1800;
-
-  private static final double BACKLOG_SECONDS = 15;
 
   private final Map<GroupId, MoveHistory> histories = new TreeMap<>();
   private final Map<GroupId, Double> lastSeenSeconds = new HashMap<>();
@@ -69,16 +65,16 @@ final class MoveHistories {
         history.recordQuietTime(times.elapsedSeconds());
       }
     }
-    lastSeenSeconds.values().removeIf(seconds -> nowSeconds - seconds > RETENTION_SECONDS);
+    lastSeenSeconds.values().removeIf(seconds -> nowSeconds - seconds > TimeScales.MEMORY_SECONDS);
     histories.keySet().retainAll(lastSeenSeconds.keySet());
-    if (nowSeconds - lastSplitSeconds > RETENTION_SECONDS) {
+    if (nowSeconds - lastSplitSeconds > TimeScales.MEMORY_SECONDS) {
       partHistories.clear();
     }
   }
 
   /** Returns whether a node has just failed or returned, so that clients have a backlog. */
   boolean hasRecentFailover() {
-    return nowSeconds - lastFailoverSeconds < BACKLOG_SECONDS;
+    return nowSeconds - lastFailoverSeconds < TimeScales.TRANSIENT_SECONDS;
   }
 
   MoveHistory getHistory(GroupState group) {

@@ -16,51 +16,14 @@ import org.jspecify.annotations.Nullable;
  * site has been right, the opportunity now under observation, recent reversals, and recent outages.
  */
 final class MoveHistory {
-  /** Every opportunity must last this long, so that it is seen in more than one round. */
-  private static final double MIN_CONFIRMATION_SECONDS = 2;
-
-  /**
-   * How long an opportunity must last to take the leader from a site that has proven right. It
-   * exceeds a 20 s spike plus the 10 s for which the window remembers it; a lasting shift pays for
-   * that with remote requests for as long.
-   */
-  private static final double MAX_CONFIRMATION_SECONDS = 40;
-
-  /** The same if the site's own clients have left it. Then only the newest samples count. */
-  private static final double SHIFT_CONFIRMATION_SECONDS = 22;
-
-  /** Clients have shifted if the leader's site has less than this of its rate, and another more. */
-  private static final double SHIFT_RATE_FRACTION = 0.25;
-
-  private static final double RATE_MEMORY_SECONDS = 20;
-
-  /** It delays moves of a settled group that are not urgent, and saves most of the search. */
-  private static final double SETTLED_SEARCH_INTERVAL_SECONDS = 10;
 
   private static final double MAX_SETTLED_SEARCHES_PER_SECOND = 50;
 
   /** Each reversal doubles the confirmation time, up to this many times. */
   private static final int MAX_REVERSAL_COUNT = 4;
 
-  /** After this long without a move, returning to the previous placement is no reversal. */
-  private static final double REVERSAL_MEMORY_SECONDS = 1800;
-
-  /** For this long after a site's outage, its clients are expected to come back. */
-  private static final double OUTAGE_MEMORY_SECONDS = 300;
-
   /** Each return to a site that failed multiplies the next one's confirmation time by this. */
   private static final double RETURN_BACKOFF_FACTOR = 4;
-
-  private static final int MAX_RETURN_COUNT = 3;
-
-  /**
-   * How long a node must be above its CPU cap before a settled group is split or moved for it, if
-   * only a surge would overload it. It exceeds a spike, like {@link #MAX_CONFIRMATION_SECONDS}.
-   */
-  private static final double IMBALANCE_CONFIRMATION_SECONDS = 40;
-
-  /** For this long after a move or split, an imbalance is its result and is quickly confirmed. */
-  private static final double SETTLING_SECONDS = 10;
 
   /** The features of a placement that identify an opportunity; followers may vary. */
   record Shape(SiteId leader, boolean hasReadLeases) {
@@ -145,7 +108,7 @@ final class MoveHistory {
     entry.outageSites().forEach(site -> history.outageSeconds.put(site, nowSeconds));
     history.returnCount = entry.returnCount();
     history.lastReturnSeconds = nowSeconds;
-    history.idleSeconds = SETTLING_SECONDS;
+    history.idleSeconds = TimeScales.WINDOW_SECONDS;
     history.loaderSite = entry.loaderSite();
     history.hasSpread = entry.loaderSite() != null;
     history.splitForLoad = entry.isSplitForLoad();
@@ -263,11 +226,10 @@ final class MoveHistory {
   boolean skipSearch(SiteId leader, double nowSeconds, int groupCount) {
     boolean skips =
         leader.equals(provenLeader)
-            && provenSeconds >= MAX_CONFIRMATION_SECONDS
-            && getQuietSeconds() > 2 * SETTLING_SECONDS
+            && provenSeconds >= TimeScales.PROVEN_SECONDS
+            && getQuietSeconds() > 2 * TimeScales.WINDOW_SECONDS
             && nowSeconds - lastSearchSeconds
-                < Math.max(
-                    SETTLED_SEARCH_INTERVAL_SECONDS, groupCount / MAX_SETTLED_SEARCHES_PER_SECOND);
+                < Math.max(TimeScales.WINDOW_SECONDS, groupCount / MAX_SETTLED_SEARCHES_PER_SECOND);
     lastSearchSeconds = skips ? lastSearchSeconds : nowSeconds;
     return skips;
   }
@@ -302,12 +264,13 @@ final class MoveHistory {
   boolean hasOutlastedNoise() {
     return opportunitySeconds
         >= Math.min(
-            MAX_CONFIRMATION_SECONDS, (quietSeconds - opportunitySeconds - SETTLING_SECONDS) / 2);
+            TimeScales.PROVEN_SECONDS,
+            (quietSeconds - opportunitySeconds - TimeScales.WINDOW_SECONDS) / 2);
   }
 
   /** Returns whether the opportunity has outlasted the windows that mix two spikes. */
   boolean hasOutlastedSpikes() {
-    return opportunitySeconds >= MAX_CONFIRMATION_SECONDS;
+    return opportunitySeconds >= TimeScales.PROVEN_SECONDS;
   }
 
   /** Returns for how long the group has had no move. */
@@ -319,7 +282,7 @@ final class MoveHistory {
   boolean hasRemainingClients(SiteId leader, double requestsPerSecond) {
     return hasBeenAtHome
         && leader.equals(provenLeader)
-        && provenSeconds >= MAX_CONFIRMATION_SECONDS
+        && provenSeconds >= TimeScales.PROVEN_SECONDS
         && requestsPerSecond > provenRequestsPerSecond / 2;
   }
 
@@ -348,25 +311,25 @@ final class MoveHistory {
 
   /** Returns whether the group has only just appeared, and has not been split for its load. */
   boolean isUnsettled() {
-    return idleSeconds < SETTLING_SECONDS && !splitForLoad;
+    return idleSeconds < TimeScales.WINDOW_SECONDS && !splitForLoad;
   }
 
   /** Returns whether the group's last move is recent, or was when its imbalance began. */
   boolean isSettling() {
-    return idleSeconds - imbalanceSeconds < SETTLING_SECONDS;
+    return idleSeconds - imbalanceSeconds < TimeScales.WINDOW_SECONDS;
   }
 
   /** Returns whether to act on the imbalance, which is {@code urgent} if clients are waiting. */
   boolean isImbalanceConfirmed(boolean urgent) {
     // The load has spread the group already, and its first requests are few and uneven.
-    if (loaderSite != null && splitForLoad && provenSeconds < RATE_MEMORY_SECONDS) {
+    if (loaderSite != null && splitForLoad && provenSeconds < TimeScales.SPIKE_SECONDS) {
       return false;
     }
     if (isUnsettled() && !hasProvenLeader()) {
       return true;
     }
     boolean quick = urgent || isSettling();
-    return imbalanceSeconds > (quick ? MIN_CONFIRMATION_SECONDS : IMBALANCE_CONFIRMATION_SECONDS);
+    return imbalanceSeconds > (quick ? TimeScales.ROUND_SECONDS : TimeScales.PROVEN_SECONDS);
   }
 
   void recordLoadSplit() {
@@ -381,7 +344,7 @@ final class MoveHistory {
 
   /** Returns {@code shareCount}, or after a split for load its mean over the recent rounds. */
   double smoothLeaderShares(double shareCount, double elapsedSeconds) {
-    meanLeaderShares += (shareCount - meanLeaderShares) * elapsedSeconds / RATE_MEMORY_SECONDS;
+    meanLeaderShares += (shareCount - meanLeaderShares) * elapsedSeconds / TimeScales.SPIKE_SECONDS;
     return splitForLoad ? meanLeaderShares : shareCount;
   }
 
@@ -404,15 +367,15 @@ final class MoveHistory {
       if (!isAvailable.test(site) && outageSeconds.put(site, nowSeconds) == null) {
         // The failure, not the allocator, is undoing the last move.
         previousShape = null;
-        if (current.leader().equals(provenLeader) && provenSeconds > MIN_CONFIRMATION_SECONDS) {
+        if (current.leader().equals(provenLeader) && provenSeconds > TimeScales.ROUND_SECONDS) {
           lostFollowers.add(site);
         }
       }
     }
     outageSeconds.replaceAll((site, seconds) -> isAvailable.test(site) ? seconds : nowSeconds);
-    outageSeconds.values().removeIf(seconds -> nowSeconds - seconds > OUTAGE_MEMORY_SECONDS);
+    outageSeconds.values().removeIf(seconds -> nowSeconds - seconds > TimeScales.PAUSE_SECONDS);
     lostFollowers.retainAll(outageSeconds.keySet());
-    if (nowSeconds - lastReturnSeconds > REVERSAL_MEMORY_SECONDS) {
+    if (nowSeconds - lastReturnSeconds > TimeScales.MEMORY_SECONDS) {
       returnCount = 0;
     }
   }
@@ -435,28 +398,30 @@ final class MoveHistory {
         Math.max(
             requestsPerSecond,
             continues
-                ? provenRequestsPerSecond * Math.exp(-elapsedSeconds / RATE_MEMORY_SECONDS)
+                ? provenRequestsPerSecond * Math.exp(-elapsedSeconds / TimeScales.SPIKE_SECONDS)
                 : 0);
   }
 
   /** Returns whether the requests of the proven {@code leader} site now come from another site. */
   boolean hasClientShift(
       SiteId leader, double leaderRequestsPerSecond, double otherRequestsPerSecond) {
-    double threshold = SHIFT_RATE_FRACTION * provenRequestsPerSecond;
+    double minorShare = 1 - Traffic.DOMINANT_SHARE;
+    double threshold = minorShare * provenRequestsPerSecond;
     return leader.equals(provenLeader)
         && otherRequestsPerSecond > threshold
-        && leaderRequestsPerSecond
-            < Math.min(threshold, SHIFT_RATE_FRACTION * otherRequestsPerSecond);
+        && leaderRequestsPerSecond < Math.min(threshold, minorShare * otherRequestsPerSecond);
   }
 
   /** Returns whether a shift of the clients has lasted long enough to follow it. */
   boolean confirmShift(boolean copiesData, double nowSeconds) {
     if (!isReversal(nowSeconds)) {
-      hasConfirmedShift = opportunitySeconds >= (copiesData ? SHIFT_CONFIRMATION_SECONDS : 0);
+      hasConfirmedShift =
+          opportunitySeconds
+              >= (copiesData ? TimeScales.SPIKE_SECONDS + TimeScales.ROUND_SECONDS : 0);
       return hasConfirmedShift;
     }
     return opportunitySeconds
-        >= (copiesData ? MAX_CONFIRMATION_SECONDS : MIN_CONFIRMATION_SECONDS)
+        >= (copiesData ? TimeScales.PROVEN_SECONDS : TimeScales.ROUND_SECONDS)
             * (2 << reversalCount);
   }
 
@@ -487,7 +452,7 @@ final class MoveHistory {
   /** Begins with an opportunity that was confirmed before the group was split off. */
   void inheritOpportunity(Shape shape, double gain, RoundContext.Times times) {
     recordOpportunity(Set.of(shape), gain, times);
-    opportunitySeconds = MIN_CONFIRMATION_SECONDS;
+    opportunitySeconds = TimeScales.ROUND_SECONDS;
   }
 
   void clearOpportunity() {
@@ -499,7 +464,7 @@ final class MoveHistory {
 
   /** Returns whether an opportunity is too young to have been confirmed. */
   boolean hasNewOpportunity() {
-    return !opportunityShapes.isEmpty() && opportunitySeconds < MIN_CONFIRMATION_SECONDS;
+    return !opportunityShapes.isEmpty() && opportunitySeconds < TimeScales.ROUND_SECONDS;
   }
 
   double getOpportunitySeconds() {
@@ -514,7 +479,7 @@ final class MoveHistory {
   boolean hasRecentRevocation(double nowSeconds) {
     return previousShape != null
         && previousShape.hasReadLeases()
-        && nowSeconds - lastMoveSeconds < REVERSAL_MEMORY_SECONDS;
+        && nowSeconds - lastMoveSeconds < TimeScales.MEMORY_SECONDS;
   }
 
   /** Returns whether the opportunity has lasted long enough to leave {@code current}. */
@@ -524,8 +489,8 @@ final class MoveHistory {
             && opportunityShapes.stream().anyMatch(shape -> !shape.leader().equals(provenLeader));
     double seconds =
         leavesProvenLeader
-            ? Math.clamp(provenSeconds, MIN_CONFIRMATION_SECONDS, MAX_CONFIRMATION_SECONDS)
-            : MIN_CONFIRMATION_SECONDS;
+            ? Math.clamp(provenSeconds, TimeScales.ROUND_SECONDS, TimeScales.PROVEN_SECONDS)
+            : TimeScales.ROUND_SECONDS;
     return opportunitySeconds
         >= (isReversal(nowSeconds) ? seconds * (2 << reversalCount) : seconds);
   }
@@ -538,7 +503,7 @@ final class MoveHistory {
     // The newest samples already span several seconds, and the returned clients are waiting.
     return returnCount == 0
         || opportunitySeconds
-            >= MIN_CONFIRMATION_SECONDS * Math.pow(RETURN_BACKOFF_FACTOR, returnCount);
+            >= TimeScales.ROUND_SECONDS * Math.pow(RETURN_BACKOFF_FACTOR, returnCount);
   }
 
   /** Records the decision to move from {@code current} to {@code target}. */
@@ -554,11 +519,11 @@ final class MoveHistory {
       lastMoveSeconds = nowSeconds;
     }
     if (outageSeconds.remove(target.leader()) != null) {
-      returnCount = Math.min(returnCount + 1, MAX_RETURN_COUNT);
+      returnCount = Math.min(returnCount + 1, MAX_REVERSAL_COUNT - 1);
       lastReturnSeconds = nowSeconds;
     }
     provenLeader = target.leader();
-    provenSeconds = MAX_CONFIRMATION_SECONDS;
+    provenSeconds = TimeScales.PROVEN_SECONDS;
     provenRequestsPerSecond = leaderRequestsPerSecond;
     idleSeconds = 0;
     clearOpportunity();
@@ -574,7 +539,7 @@ final class MoveHistory {
   boolean hasLostWith(Placement target, double nowSeconds) {
     return lostPlacement != null
         && Shape.of(lostPlacement).equals(Shape.of(target))
-        && nowSeconds - lossSeconds < REVERSAL_MEMORY_SECONDS;
+        && nowSeconds - lossSeconds < TimeScales.MEMORY_SECONDS;
   }
 
   /** Records a move on the way to the target of the opportunity, which continues. */
@@ -595,6 +560,6 @@ final class MoveHistory {
         && (shape.equals(previousShape)
             || (!previousShape.leader().equals(provenLeader)
                 && !shape.leader().equals(provenLeader)))
-        && nowSeconds - lastMoveSeconds < REVERSAL_MEMORY_SECONDS;
+        && nowSeconds - lastMoveSeconds < TimeScales.MEMORY_SECONDS;
   }
 }

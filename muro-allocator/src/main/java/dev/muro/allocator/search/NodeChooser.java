@@ -19,23 +19,11 @@ final class NodeChooser {
    */
   private static final double MIN_RELIEF_PER_MOVED_LOAD = 0.5;
 
-  /** The smallest relief worth a copy, in shares or caps of a node. */
-  private static final double MIN_RELIEF = 0.12;
-
-  /** The same in a settled large site, whose light groups would otherwise qualify by noise. */
-  private static final double MIN_SETTLED_RELIEF = 2 * MIN_RELIEF;
-
-  /** The same for a follower on an overloaded node. */
+  /** The smallest relief worth a copy of a follower on an overloaded node, in caps of a node. */
   private static final double MIN_URGENT_RELIEF = 0.02;
 
   /** A failover leaves no time to copy, so the load that it would bring outweighs any other. */
   private static final double STANDBY_WEIGHT = 4;
-
-  /** A node follows at most this multiple of its site's mean of a widely spread site's load. */
-  private static final double MAX_STANDBY_SHARES = 1.5;
-
-  /** The same once that site has settled. */
-  private static final double MAX_SETTLED_STANDBY_SHARES = 2;
 
   /** A node above {@code maxLoad} gives up a copy that relieves it by {@code minRelief}. */
   private record Limit(ToDoubleFunction<NodeId> loadOf, double maxLoad, double minRelief) {}
@@ -165,7 +153,7 @@ final class NodeChooser {
               new Limit(
                   loads::countLeaderShares,
                   loads.getMaxLeaderShares(leader),
-                  loads.isSettled(leader) ? MIN_SETTLED_RELIEF : MIN_RELIEF))
+                  NodeLoads.computeMinRelief(loads.getMaxLeaderShares(leader))))
           .or(
               () ->
                   loads.isSaturatedLeader(leader) && cluster.isOneLeaderEnough(leader)
@@ -175,14 +163,17 @@ final class NodeChooser {
                           new Limit(
                               loads::predictUtilization,
                               NodeResources.SATURATED_UTILIZATION,
-                              MIN_RELIEF))
+                              NodeLoads.computeMinRelief(NodeLoads.MAX_SHARES)))
                       : Optional.empty());
     }
     SiteId leaderSite = topology.getSiteOf(leader);
     // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
     Limit limit =
         settling
-            ? new Limit(node -> loads.getStandbyLoad(node, leaderSite), 1, MIN_RELIEF)
+            ? new Limit(
+                node -> loads.getStandbyLoad(node, leaderSite),
+                1,
+                NodeLoads.computeMinRelief(NodeLoads.MAX_SHARES))
             : new Limit(loads::getObservedLoad, 1, MIN_URGENT_RELIEF);
     Optional<Rebalancing> relief = findRelief(group, busyNode, limit);
     // A region's many parts inherit the same followers, and each is too light for those limits.
@@ -195,8 +186,8 @@ final class NodeChooser {
             new Limit(
                 node -> loads.countStandbyShares(node, leaderSite),
                 loads.isSettled(leader) && !settling
-                    ? MAX_SETTLED_STANDBY_SHARES
-                    : MAX_STANDBY_SHARES,
+                    ? NodeLoads.OVERLOAD_SHARES
+                    : NodeLoads.MAX_SETTLED_SHARES,
                 0))
         : relief;
   }

@@ -27,6 +27,15 @@ import java.util.stream.Stream;
  * equal <em>share</em>.
  */
 final class NodeLoads {
+  /** The limit of a node or a part while its site is being balanced. */
+  static final double MAX_SHARES = 1.2;
+
+  /** The limit afterwards. Noise would sooner or later take some node over the other. */
+  static final double MAX_SETTLED_SHARES = 1.6;
+
+  /** An imbalance that can saturate a node by itself. An unexplained saturation counts as this. */
+  static final double OVERLOAD_SHARES = 2;
+
   /** Bounds the surge of a site that has almost no traffic. */
   private static final double MAX_SURGE_FACTOR = 30;
 
@@ -36,20 +45,8 @@ final class NodeLoads {
   /** The same for an idle leader, which is more likely to become busy. */
   private static final double IDLE_LEADER_CORES = 1e-4;
 
-  /** What the system group's leader, which also runs the search, spends on each node. */
-  private static final double SYSTEM_CORES_PER_NODE = 1e-3;
-
-  /** What a site's first node spends on each of its nodes, as their agent and relay. */
-  private static final double AGENT_CORES_PER_NODE = 2e-3;
-
-  /** The further shares of a node that is saturated for a reason that the model lacks. */
-  private static final double UNEXPLAINED_SHARES = 2;
-
-  /** A large site's load profile has less noise than the sample window, so its limit is lower. */
-  private static final double MAX_PROFILED_NODE_SHARES = 1.2;
-
-  /** The limit of a settled large site. Noise would take some of its many nodes over the other. */
-  private static final double MAX_SETTLED_NODE_SHARES = 1.5;
+  /** What the allocator spends on each node, and an agent on each node of its site. */
+  private static final double CORES_PER_REPORTING_NODE = 1e-3;
 
   /** Fewer requests do not saturate a node, so the cause is a load or a query. */
   private static final double MIN_PEAK_REQUESTS_PER_SECOND = 1_000;
@@ -115,7 +112,10 @@ final class NodeLoads {
       if (state.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
         load =
             new GroupLoad(
-                leaderSite, SYSTEM_CORES_PER_NODE * cluster.topology().getNodeIds().size(), 0, 1);
+                leaderSite,
+                CORES_PER_REPORTING_NODE * cluster.topology().getNodeIds().size(),
+                0,
+                1);
       } else {
         Optional<SiteId> home = group.traffic().findHomeSite();
         load =
@@ -145,8 +145,8 @@ final class NodeLoads {
     for (SiteId site : cluster.topology().getSites()) {
       List<NodeId> nodes = cluster.topology().getNodesOf(site);
       if (nodes.size() > PlacementCosts.READING_NODE_COUNT) {
-        getNodeLoad(nodes.getFirst()).cores += AGENT_CORES_PER_NODE * nodes.size();
-        getNodeLoad(nodes.getFirst()).otherCores += AGENT_CORES_PER_NODE * nodes.size();
+        getNodeLoad(nodes.getFirst()).cores += CORES_PER_REPORTING_NODE * nodes.size();
+        getNodeLoad(nodes.getFirst()).otherCores += CORES_PER_REPORTING_NODE * nodes.size();
       }
     }
     nodeLoads.forEach((node, load) -> initialCores.put(node, load.cores));
@@ -178,6 +178,11 @@ final class NodeLoads {
         homeCores == 0 ? 1 : 1 + (surgeFactor - 1) * homeCores / cores);
   }
 
+  /** Returns the shares that a move must relieve: half of what {@code maxShares} tolerates. */
+  static double computeMinRelief(double maxShares) {
+    return (maxShares - 1) / 2;
+  }
+
   /** Adds this round's measured and modelled loads to the sites' pressure. */
   void updatePressure(double elapsedSeconds) {
     pressure.recordUtilization(cluster, elapsedSeconds);
@@ -195,7 +200,7 @@ final class NodeLoads {
                     cluster,
                     node,
                     hasClients(cluster.topology().getSiteOf(node))
-                        && countOwnLeaderShares(node) <= LoadBalancer.MAX_NODE_SHARES,
+                        && countOwnLeaderShares(node) <= MAX_SHARES,
                     elapsedSeconds));
     double meanRequests = sumRequests() / cluster.topology().getSites().size();
     requestsByOrigin.forEach(
@@ -387,18 +392,13 @@ final class NodeLoads {
                     0,
                     getNodeLoad(node).otherCores / getShareCores(site)
                         - computeMeanOtherShares(site))
-                + (pressure.isOutlier(node) ? UNEXPLAINED_SHARES : 0)
+                + (pressure.isOutlier(node) ? OVERLOAD_SHARES : 0)
             : 0);
   }
 
   /** Returns the {@link #countLeaderShares(NodeId)} above which {@code node} gives up a group. */
   double getMaxLeaderShares(NodeId node) {
-    if (isSettled(node)) {
-      return MAX_SETTLED_NODE_SHARES;
-    }
-    return isSpreadWidely(cluster.topology().getSiteOf(node))
-        ? MAX_PROFILED_NODE_SHARES
-        : LoadBalancer.MAX_NODE_SHARES;
+    return isSettled(node) ? MAX_SETTLED_SHARES : MAX_SHARES;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.muro.allocator.search;
 
 import dev.muro.common.AddedField;
 import dev.muro.common.DiskSpace;
+import dev.muro.cost.PlacementCosts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,10 @@ public record NodeResources(
     return utilization > SATURATED_UTILIZATION;
   }
 
+  boolean canTakeHalfOfSaturatedNode() {
+    return utilization < SATURATED_UTILIZATION / 2;
+  }
+
   /**
    * Returns whether moving a group could end the saturation. Compilation, compaction and audits
    * fill a node for minutes, and a copy would only prolong that.
@@ -157,6 +162,6 @@ public record NodeResources(
    * idle if its site {@code isAtPeak}, whose requests may rise further.
    */
   public boolean acceptsOptionalWork(boolean isAtPeak) {
-    return isAtPeak ? utilization <= 0.5 : !isSaturated();
+    return isAtPeak ? utilization <= PlacementCosts.MAX_UNCONTENDED_UTILIZATION : !isSaturated();
   }
 }

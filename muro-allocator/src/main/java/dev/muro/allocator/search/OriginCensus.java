@@ -32,9 +32,6 @@ final class OriginCensus {
   /** Below this share of samples with a known value, a cut would soon need corrections. */
   private static final double MIN_KNOWN_SHARE = 0.97;
 
-  /** The share of samples that must come from the site that was remembered for their value. */
-  private static final double MIN_PREDICTED_SHARE = 0.75;
-
   /** A value changes its site after this many more samples from other sites than from its own. */
   private static final int MAX_VOTE_COUNT = 3;
 
@@ -100,7 +97,7 @@ final class OriginCensus {
     FamilyCensus census = censuses.get(family.keySpaceIds().getFirst());
     if (census == null
         || census.knownShare < MIN_KNOWN_SHARE
-        || census.predictedShare < MIN_PREDICTED_SHARE) {
+        || census.predictedShare < Traffic.DOMINANT_SHARE) {
       return Optional.empty();
     }
     NavigableMap<Bytes, Segmenter.Segment> segments = new TreeMap<>();

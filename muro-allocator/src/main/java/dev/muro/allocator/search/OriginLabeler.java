@@ -17,9 +17,6 @@ final class OriginLabeler {
 
   private static final double HOME_PROBABILITY = 0.85;
 
-  /** An origin with this share of a run in the shared state dominates that run after all. */
-  private static final double DOMINANT_SHARE = 0.7;
-
   /** Added to ln(bucket count): a false cut needs a run that is e^3 times rarer than expected. */
   private static final double CHANGE_PENALTY_MARGIN = 3;
 
@@ -88,7 +85,7 @@ final class OriginLabeler {
   private static int findDominantOrigin(List<double[]> buckets) {
     double[] shares = computeShares(buckets);
     int busiest = findMaxIndex(shares);
-    return shares[busiest] >= DOMINANT_SHARE ? busiest : SHARED;
+    return shares[busiest] >= Traffic.DOMINANT_SHARE ? busiest : SHARED;
   }
 
   private static double[] computeShares(List<double[]> buckets) {

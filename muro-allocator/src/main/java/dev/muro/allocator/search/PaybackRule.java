@@ -4,6 +4,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Cost;
 import dev.muro.cost.Placement;
+import dev.muro.cost.PlacementCosts;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -13,16 +14,6 @@ import java.util.Optional;
  * remedy goes first.
  */
 final class PaybackRule {
-  /**
-   * If a move would be justified and complete only after this long, a cheaper remedy goes first.
-   */
-  private static final double INTERIM_MOVE_SECONDS = 30;
-
-  /** A first stage must bring this share of the whole move's gain. */
-  private static final double MIN_STAGE_GAIN_SHARE = 0.25;
-
-  /** Of the possible first stages, the one with the most net gain in this time is taken. */
-  private static final double STAGE_HORIZON_SECONDS = 600;
 
   /** What an opportunity would have saved so far, and for how long it has existed. */
   record Evidence(double forgoneScore, double seconds) {}
@@ -55,7 +46,7 @@ final class PaybackRule {
         round.isRewriting(state)
             && copySeconds > 0
             && option.movedBytes() > BulkLoadPlanner.MAX_MOVED_BYTES;
-    if ((awaitsRewrite || Math.max(0, waitSeconds) + copySeconds > INTERIM_MOVE_SECONDS)
+    if ((awaitsRewrite || Math.max(0, waitSeconds) + copySeconds > TimeScales.LASTING_SECONDS)
         && !hasSuspectAt(option.target().leader())) {
       MoveOption cheaper = findCheaperOption(source, option).orElse(null);
       if (cheaper != null) {
@@ -70,8 +61,7 @@ final class PaybackRule {
   private double estimateCopySeconds(MoveOption option) {
     Cost migration = estimateMigration(option);
     return Math.max(
-        migration.responseSeconds(),
-        migration.wideAreaBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND);
+        migration.responseSeconds(), migration.wideAreaBytes() / CopyLimits.BYTES_PER_SECOND);
   }
 
   /** Returns a first stage of {@code option}, or a move that copies nothing. */
@@ -82,7 +72,6 @@ final class PaybackRule {
     }
     Optional<MoveOption> stage =
         source.listStages().stream()
-            .filter(part -> part.gain() >= MIN_STAGE_GAIN_SHARE * option.gain())
             .filter(
                 part ->
                     MoveHistory.Shape.of(part.target())
@@ -90,12 +79,12 @@ final class PaybackRule {
             .max(
                 Comparator.comparingDouble(
                     part ->
-                        part.gain() * STAGE_HORIZON_SECONDS
+                        part.gain() * TimeScales.RECURRENCE_SECONDS
                             - search.computePrice(estimateMigration(part))));
     boolean isStageNear =
         stage.isPresent()
             && computeWaitSeconds(stage.get(), stage.get().gain() / option.gain())
-                <= INTERIM_MOVE_SECONDS;
+                <= TimeScales.LASTING_SECONDS;
     return isStageNear || free.gain() == 0 ? stage : Optional.of(free);
   }
 
@@ -121,15 +110,37 @@ final class PaybackRule {
       return 0;
     }
     Cost migration = estimateMigration(option);
-    // Replacing an unavailable copy is a repair done early, so only the duration counts.
+    if (round.cluster.isEarlyRepair(current, option.target())) {
+      return computeEarlyRepairWaitSeconds(option, gainShare);
+    }
     double price =
-        round.cluster.isEarlyRepair(current, option.target())
-            ? 0
-            : search.computePrice(migration)
-                + search.computeInterferenceScore(current, option.target(), option.movedBytes());
+        search.computePrice(migration)
+            + search.computeInterferenceScore(current, option.target(), option.movedBytes());
     return Math.max(
         (price + computeRegainPrice(option) - gainShare * evidence.forgoneScore()) / option.gain(),
         migration.responseSeconds() - evidence.seconds());
+  }
+
+  /**
+   * Replacing an unavailable copy is a repair done early, so it pays only for the queue that it
+   * causes at a leader that stays. That leader may have just taken over the lost site's clients.
+   */
+  private double computeEarlyRepairWaitSeconds(MoveOption option, double gainShare) {
+    double waitSeconds = estimateMigration(option).responseSeconds() - evidence.seconds();
+    if (!option.target().leader().equals(current.leader())) {
+      return waitSeconds;
+    }
+    NodeResources leader = round.cluster.getResources(state.assignment().leader());
+    double price =
+        search.computeScore(
+            PlacementCosts.estimateLeaderCopyInterference(
+                leader.utilization(), leader.coreCount(), (double) option.movedBytes()));
+    // The displaced clients show in the utilization only after a few reports.
+    double delaySeconds =
+        Math.min(estimateCopySeconds(option), TimeScales.RECENT_SECONDS) - evidence.seconds();
+    return Math.max(
+        Math.max(waitSeconds, delaySeconds),
+        (price - gainShare * evidence.forgoneScore()) / option.gain());
   }
 
   /**

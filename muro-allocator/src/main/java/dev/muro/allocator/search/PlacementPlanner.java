@@ -21,16 +21,6 @@ final class PlacementPlanner {
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
 
-  /** How long a busy leader keeps an unavailable copy. If its site returns, nothing is copied. */
-  private static final double BUSY_EARLY_REPAIR_SECONDS = 60;
-
-  /**
-   * The same for other leaders: the time in which the displaced clients show in the utilization.
-   */
-  private static final double EARLY_REPAIR_SECONDS = 3;
-
-  private static final double BUSY_UTILIZATION = 0.5;
-
   private final RoundContext round;
   private final GroupState state;
   private final PlacementSearch search;
@@ -102,8 +92,7 @@ final class PlacementPlanner {
       replicateToReaders(best);
     } else {
       MoveOption option = keepUsefulCopies(options.considerPartialCopies(best));
-      considerOption(
-          options, option, () -> isConfirmed(option.target()) && !defersEarlyRepair(best.target()));
+      considerOption(options, option, () -> isConfirmed(option.target()));
     }
   }
 
@@ -226,7 +215,7 @@ final class PlacementPlanner {
     history.lulls.recordSpans(state.spans());
     double rate = options.getGroup().traffic().getRequestsPerSecond();
     // The newest samples show the start of a lull sooner, unless they are too few for a rate.
-    if (options.getGroup().traffic().sampleCount() > SparseSamples.MAX_SAMPLE_COUNT) {
+    if (options.getGroup().traffic().sampleCount() > Traffic.SUFFICIENT_SAMPLE_COUNT) {
       rate = Math.min(rate, recent.traffic().getRequestsPerSecond());
     }
     return history.lulls.recordRate(
@@ -524,20 +513,6 @@ final class PlacementPlanner {
           source.getDemand().traffic().getRequestsPerSecondFrom(option.target().leader()),
           nowSeconds);
     }
-  }
-
-  /** A node that has just taken over a lost site's clients has no CPU to spare for a copy. */
-  private boolean defersEarlyRepair(Placement target) {
-    boolean isLeaderBusy =
-        round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
-    // A short copy ends before the utilization can rise.
-    double copySeconds = state.sizeBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND;
-    return round.cluster.isEarlyRepair(current, target)
-        && target.leader().equals(current.leader())
-        && history.getOpportunitySeconds()
-            < (isLeaderBusy
-                ? BUSY_EARLY_REPAIR_SECONDS
-                : Math.min(copySeconds, EARLY_REPAIR_SECONDS));
   }
 
   private String describeDemand(GroupDemand demand, Placement target) {

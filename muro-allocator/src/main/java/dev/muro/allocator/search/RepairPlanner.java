@@ -21,8 +21,6 @@ import java.util.stream.Stream;
  * the cluster has grown, the small and busy fragments first. It skips the payback test.
  */
 final class RepairPlanner {
-  /** A smaller group is copied within seconds, so dividing it gains nothing. */
-  private static final long MIN_STAGED_BYTES = 64L << 20;
 
   private final RoundContext round;
 
@@ -64,7 +62,7 @@ final class RepairPlanner {
     GroupState state = group.state();
     MoveHistory history = round.histories.getHistory(state);
     List<Span> coldSpans =
-        state.sizeBytes() >= MIN_STAGED_BYTES
+        !CopyLimits.isCopiedWithinRound(state)
                 && round.isMovable(state)
                 && !isHistory(state)
                 && !history.isSplitForRepair()

@@ -21,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * equally, whatever their weight, so the cuts do not depend on which site is busiest.
  */
 final class Segmenter {
-  /** The most key columns in a cut. */
-  private static final int MAX_DEPTH = 3;
-
-  /** A bucket with fewer samples cannot contain two significant segments. */
-  private static final int MIN_SAMPLES_TO_DESCEND = 40;
 
   /**
    * Repeated accesses to one key count as one sample, plus this many times the bucket's share of
@@ -84,7 +79,8 @@ final class Segmenter {
       Bytes bucketStart = i == 0 ? start : bucket.prefix();
       if (labels[i] != OriginLabeler.SHARED) {
         appendSegment(bucketStart, origins.get(labels[i]), bucket.points());
-      } else if (depth < MAX_DEPTH && bucket.countSamples() >= MIN_SAMPLES_TO_DESCEND) {
+      } else if (depth < KeyCuts.MAX_DEPTH
+          && bucket.countSamples() >= Traffic.SUFFICIENT_SAMPLE_COUNT) {
         segmentRange(bucket.points(), bucketStart, depth + 1);
       } else {
         appendSegment(bucketStart, null, bucket.points());

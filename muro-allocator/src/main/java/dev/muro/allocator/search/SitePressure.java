@@ -11,29 +11,6 @@ import java.util.Map;
  */
 final class SitePressure {
 
-  /** A site that has handed over work is less busy, and must not get it back for that reason. */
-  private static final double DECAY_SECONDS = 900;
-
-  /**
-   * A saturated node is a bottleneck if the idlest node of its site has less than this utilization.
-   */
-  private static final double MAX_IDLE_UTILIZATION = 0.4;
-
-  /** A saturated node is an outlier if its utilization exceeds its site's mean by this much. */
-  private static final double MIN_OUTLIER_EXCESS = 0.25;
-
-  /** A saturation that lasts this long is no pause, compilation or single query. */
-  static final double CONFIRMATION_SECONDS = 10;
-
-  /** The integral of the planned load above the cap that the noise of one window does not reach. */
-  private static final double MAX_EXCESS_LOAD_SECONDS = 2;
-
-  /** Much longer than the quiet time before a merge, so that bursts do not split and merge. */
-  private static final double SPREAD_MEMORY_SECONDS = 1800;
-
-  /** Two load profiles, which show the result of a move. */
-  private static final double BALANCING_SECONDS = 20;
-
   private static final double PEAK_PERIOD_SECONDS = 35 * 24 * 3600;
 
   private static final class Site {
@@ -64,7 +41,7 @@ final class SitePressure {
               .average()
               .orElse(0);
 
-      site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
+      site.peakUtilization *= Math.exp(-elapsedSeconds / TimeScales.RECURRENCE_SECONDS);
       site.secondsSinceSpreading += elapsedSeconds;
       site.secondsSinceBalancing += elapsedSeconds;
       site.peakSeconds = site.isAtPeak ? site.peakSeconds + elapsedSeconds : 0;
@@ -96,7 +73,7 @@ final class SitePressure {
   boolean hasSurgeElsewhere(SiteId id) {
     return !isAtPeak(id)
         && sites.values().stream()
-            .anyMatch(site -> site.isAtPeak && site.peakSeconds < SPREAD_MEMORY_SECONDS);
+            .anyMatch(site -> site.isAtPeak && site.peakSeconds < TimeScales.MEMORY_SECONDS);
   }
 
   boolean isAtPeak(SiteId id) {
@@ -114,7 +91,7 @@ final class SitePressure {
         hasClients
             && cluster.getResources(leader).isSaturatedByRequests()
             && cluster.listServingNodes(id).stream()
-                .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
+                .anyMatch(node -> cluster.getResources(node).canTakeHalfOfSaturatedNode());
     Site site = getSite(id);
     site.saturatedLeaderSeconds =
         hasClients && cluster.getResources(leader).isSaturatedByRequests()
@@ -132,9 +109,9 @@ final class SitePressure {
     site.excessLoadSeconds =
         Math.max(
             0,
-            Math.min(site.excessLoadSeconds, MAX_EXCESS_LOAD_SECONDS)
+            Math.min(site.excessLoadSeconds, TimeScales.ROUND_SECONDS)
                 + (load - 1) * elapsedSeconds);
-    if (site.excessLoadSeconds > MAX_EXCESS_LOAD_SECONDS) {
+    if (site.excessLoadSeconds > TimeScales.ROUND_SECONDS) {
       requireSpreading(id);
     }
   }
@@ -150,11 +127,11 @@ final class SitePressure {
   }
 
   boolean isBalancing(SiteId id) {
-    return getSite(id).secondsSinceBalancing < BALANCING_SECONDS;
+    return getSite(id).secondsSinceBalancing < TimeScales.SPIKE_SECONDS;
   }
 
   boolean needsSpreading(SiteId id) {
-    return getSite(id).secondsSinceSpreading < SPREAD_MEMORY_SECONDS;
+    return getSite(id).secondsSinceSpreading < TimeScales.MEMORY_SECONDS;
   }
 
   /** Returns whether {@code id} has needed spreading within the period of a monthly peak. */
@@ -174,11 +151,22 @@ final class SitePressure {
     if (!hasFairShare
         || !cluster.isLargeSite(site)
         || !resources.isSaturatedByRequests()
-        || resources.utilization() < getSite(site).recentUtilization + MIN_OUTLIER_EXCESS) {
+        || !hasLongerQueue(resources.utilization(), getSite(site).recentUtilization)) {
       saturatedSeconds.remove(node);
-    } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum) >= CONFIRMATION_SECONDS) {
-      remainingOutlierSeconds.put(node, SPREAD_MEMORY_SECONDS);
+    } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum)
+        >= TimeScales.WINDOW_SECONDS) {
+      remainingOutlierSeconds.put(node, TimeScales.MEMORY_SECONDS);
     }
+  }
+
+  /**
+   * Returns whether {@code utilization} doubles the response time of a queue at {@code
+   * meanUtilization}.
+   */
+  private static boolean hasLongerQueue(double utilization, double meanUtilization) {
+    return NodeLoads.OVERLOAD_SHARES
+            * (1 - Math.min(utilization, NodeResources.MAX_REQUEST_UTILIZATION))
+        < 1 - meanUtilization;
   }
 
   /** Returns whether {@code node} has recently been much busier than its leaders explain. */
@@ -193,11 +181,11 @@ final class SitePressure {
 
   /** Returns whether the busiest leader of {@code id} has been saturated under its present load. */
   boolean hasSaturatedLeader(SiteId id) {
-    return getSite(id).saturatedLeaderSeconds >= CONFIRMATION_SECONDS;
+    return getSite(id).saturatedLeaderSeconds >= TimeScales.WINDOW_SECONDS;
   }
 
   boolean hasBottleneck(SiteId id) {
-    return getSite(id).bottleneckSeconds >= CONFIRMATION_SECONDS;
+    return getSite(id).bottleneckSeconds >= TimeScales.WINDOW_SECONDS;
   }
 
   /** Returns the utilization of {@code id} at its recent peak of requests, or 0 without one. */

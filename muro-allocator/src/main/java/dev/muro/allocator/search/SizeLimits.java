@@ -17,8 +17,6 @@ import java.util.stream.IntStream;
 
 /** Decides up to which size rows stay in one group, by the price of the commits that span a cut. */
 final class SizeLimits {
-  /** The limit if no commit spans the cut. */
-  static final long MIN_LIMIT_BYTES = PlacementCosts.UNRELATED_ROWS_GROUP_BYTES;
 
   /** The least rate of commits that span a cut through related rows. Loads and nights show none. */
   private static final double MIN_RELATED_COMMITS_PER_SECOND = 1;
@@ -59,7 +57,10 @@ final class SizeLimits {
             .mapToDouble(round.disks::getLimitBytes)
             .max()
             .orElse(0);
-    return (long) Math.max((double) MIN_LIMIT_BYTES, Math.min(pricedBytes, diskBytes / 2));
+    return (long)
+        Math.max(
+            (double) PlacementCosts.UNRELATED_ROWS_GROUP_BYTES,
+            Math.min(pricedBytes, diskBytes / 2));
   }
 
   /** Records the rate of the commits of {@code group} that write more than one of its parts. */
@@ -137,6 +138,9 @@ final class SizeLimits {
       return false;
     }
     return target.sizeBytes() + source.sizeBytes()
-        < MERGED_FRACTION * (hasLargeColumns ? MIN_LIMIT_BYTES : computeLimitBytes(target, false));
+        < MERGED_FRACTION
+            * (hasLargeColumns
+                ? PlacementCosts.UNRELATED_ROWS_GROUP_BYTES
+                : computeLimitBytes(target, false));
   }
 }

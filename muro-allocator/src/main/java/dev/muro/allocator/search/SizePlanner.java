@@ -7,6 +7,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.cost.PlacementCosts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,8 +22,6 @@ import java.util.stream.Stream;
  * neither a load nor the first requests meet a single leader.
  */
 final class SizePlanner {
-  /** A smaller group, or family within a group, is not worth a node of its own. */
-  private static final long MIN_SPREAD_BYTES = GroupState.MIN_SPLIT_BYTES / 8;
 
   /** A size sample resolves no more parts. */
   private static final int MAX_PART_COUNT = 16;
@@ -31,9 +30,7 @@ final class SizePlanner {
   private static final long MIN_EXPORTED_BYTES = BulkLoadPlanner.MAX_MOVED_BYTES / 2;
 
   /** Beyond this, the small groups of a single loader leave its site too. */
-  private static final long MAX_UNEXPORTED_BYTES = 4 * SizeLimits.MIN_LIMIT_BYTES;
-
-  private static final double ACTIVE_SECONDS = 3;
+  private static final long MAX_UNEXPORTED_BYTES = 4 * PlacementCosts.UNRELATED_ROWS_GROUP_BYTES;
 
   private final RoundContext round;
 
@@ -68,7 +65,8 @@ final class SizePlanner {
             .filter(
                 batch ->
                     !hasSeveralLoaders
-                        && round.times.nowSeconds() - batch.receivedAtSeconds() < ACTIVE_SECONDS)
+                        && round.times.nowSeconds() - batch.receivedAtSeconds()
+                            < TimeScales.RECENT_SECONDS)
             .flatMap(batch -> batch.samples().stream())
             .flatMap(sample -> sample.accesses().stream())
             .map(KeyAccess::key)
@@ -81,11 +79,14 @@ final class SizePlanner {
                     .sum()
                 < MAX_UNEXPORTED_BYTES;
     this.shareBytes =
-        Math.clamp(totalBytes / nodeCount, GroupState.MIN_SPLIT_BYTES, SizeLimits.MIN_LIMIT_BYTES);
+        Math.clamp(
+            totalBytes / nodeCount,
+            GroupState.MIN_SPLIT_BYTES,
+            PlacementCosts.UNRELATED_ROWS_GROUP_BYTES);
     round.cluster.groups().stream()
         .filter(
             group ->
-                group.sizeBytes() >= MIN_SPREAD_BYTES
+                group.sizeBytes() >= CopyLimits.MAX_NEGLIGIBLE_BYTES
                     || round.histories.getHistory(group).maySpread())
         .forEach(
             group ->
@@ -114,7 +115,7 @@ final class SizePlanner {
             shareBytes,
             favorsLoader || history.isScatteredPart() ? BulkLoadPlanner.MAX_MOVED_BYTES : 0);
     List<List<Span>> parts;
-    if (group.sizeBytes() > SizeLimits.MIN_LIMIT_BYTES) {
+    if (group.sizeBytes() > PlacementCosts.UNRELATED_ROWS_GROUP_BYTES) {
       parts = findPartsOfLargeGroup(workload);
     } else if (isUnplaced && isLoading && group.sizeBytes() > maxLoadedBytes) {
       parts = findRanges(group, shareBytes / 2, false);
@@ -146,7 +147,7 @@ final class SizePlanner {
    */
   private List<List<Span>> findPartsOfLargeGroup(GroupWorkload workload) {
     GroupState group = workload.state();
-    long minPartBytes = SizeLimits.MIN_LIMIT_BYTES / 2;
+    long minPartBytes = PlacementCosts.UNRELATED_ROWS_GROUP_BYTES / 2;
     limits.recordSpanningCommits(workload, findRanges(group, minPartBytes, true));
     long limitBytes =
         limits.computeLimitBytes(group, findRanges(group, minPartBytes, false).isEmpty());
@@ -193,7 +194,7 @@ final class SizePlanner {
               Map<Bytes, Double> bytesBySuffix = SizeSample.sumBySuffix(samples);
 
               long familyBytes = samples.stream().mapToLong(SizeSample::sizeBytes).sum();
-              if (familyBytes >= MIN_SPREAD_BYTES) {
+              if (familyBytes >= CopyLimits.MAX_NEGLIGIBLE_BYTES) {
                 int partCount = Math.clamp(familyBytes / partBytes, 1, MAX_PART_COUNT);
                 KeyCuts cuts = KeyCuts.findAtDepth(bytesBySuffix, 1, partCount);
                 if (mayCutFirstKeyValue && cuts.suffixes().isEmpty()) {

@@ -39,8 +39,7 @@ final class SlowFollowers {
         double seconds = lagSecondsByCopy.getOrDefault(copy, 0.0) + round.times.elapsedSeconds();
         continued.put(copy, seconds);
         if (seconds
-                > SitePressure.CONFIRMATION_SECONDS
-                    + 2 * group.sizeBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND
+                > TimeScales.WINDOW_SECONDS + 2 * group.sizeBytes() / CopyLimits.BYTES_PER_SECOND
             && replaceFollower(round, group, node)) {
           relievedNodes.add(node);
         }

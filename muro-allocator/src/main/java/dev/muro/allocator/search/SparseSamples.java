@@ -16,8 +16,6 @@ import java.util.stream.Collectors;
  * a large region.
  */
 final class SparseSamples {
-  static final int MAX_SAMPLE_COUNT = 2 * Traffic.MIN_SAMPLE_COUNT;
-  private static final double MAX_AGE_SECONDS = 900;
 
   /** By group, oldest first: the observations of each sample, with its weight as their rate. */
   private Map<GroupId, Deque<List<Observation>>> samplesByGroup = new HashMap<>();
@@ -30,7 +28,7 @@ final class SparseSamples {
     List<GroupWorkload> result = new ArrayList<>();
     for (GroupWorkload group : groups) {
       Deque<List<Observation>> samples = new ArrayDeque<>();
-      if (group.traffic().sampleCount() < MAX_SAMPLE_COUNT) {
+      if (group.traffic().sampleCount() < Traffic.SUFFICIENT_SAMPLE_COUNT) {
         samples = samplesByGroup.getOrDefault(group.state().id(), samples);
         updateSamples(samples, group, times);
         retained.put(group.state().id(), samples);
@@ -65,8 +63,9 @@ final class SparseSamples {
                     observation ->
                         SpanSets.findContaining(group.state().spans(), observation.access().key())
                             == null));
-    while (samples.size() > MAX_SAMPLE_COUNT
-        || (!samples.isEmpty() && getAgeSeconds(samples.getFirst(), times) > MAX_AGE_SECONDS)) {
+    while (samples.size() > Traffic.SUFFICIENT_SAMPLE_COUNT
+        || (!samples.isEmpty()
+            && getAgeSeconds(samples.getFirst(), times) > TimeScales.RECURRENCE_SECONDS)) {
       samples.removeFirst();
     }
   }

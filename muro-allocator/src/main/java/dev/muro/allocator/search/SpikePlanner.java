@@ -13,19 +13,11 @@ import java.util.stream.Stream;
  * then only transfer the leader. See journal/shared-rows.md.
  */
 final class SpikePlanner {
-  /** Bounds the copies, including the reserved ones. Further sites use the nearest one. */
-  private static final int MAX_COPY_COUNT = 6;
-
   /**
-   * Beyond that bound, a site replaces another's copy once it has been the busiest for this long.
+   * Bounds the copies, including the reserved ones. Further sites use the nearest one, until their
+   * demand has settled and they replace a copy.
    */
-  private static final double LASTING_SECONDS = 150;
-
-  /** A site with less than this multiple of the leader site's requests gains under 20%. */
-  private static final double MIN_RATE_RATIO = 1.5;
-
-  /** How long the leader stays after a spike has ended: until the newest samples show that. */
-  private static final double RETURN_SECONDS = 3;
+  private static final int MAX_COPY_COUNT = 6;
 
   private final RoundContext round;
   private final GroupWorkload recent;
@@ -52,7 +44,8 @@ final class SpikePlanner {
     double leaderRate = recent.traffic().getRequestsPerSecondFrom(current.leader());
 
     if (busiest == null
-        || recent.estimateMinRequestsPerSecondFrom(busiest) <= MIN_RATE_RATIO * leaderRate
+        || recent.estimateMinRequestsPerSecondFrom(busiest)
+            <= Margins.DEFAULT.computeMinRateRatio() * leaderRate
         || !(competes || history.hasRemainingClients(current.leader(), leaderRate))) {
       return Optional.empty();
     }
@@ -69,7 +62,10 @@ final class SpikePlanner {
           history.competingSites.recordForgoneGain(busiest, option.gain(), round.times);
       double netScore = evidence.forgoneScore() - (competes ? 0 : computeHomeLoss(option.target()));
       Optional<MoveOption> due =
-          netScore <= 0 || (exceedsMaxCopies && evidence.seconds() < LASTING_SECONDS)
+          netScore <= 0
+                  || (exceedsMaxCopies
+                      && evidence.seconds()
+                          < TimeScales.SETTLED_SECONDS + TimeScales.LASTING_SECONDS)
               ? Optional.empty()
               : new PaybackRule(
                       round, recent, new PaybackRule.Evidence(netScore, evidence.seconds()))
@@ -119,7 +115,7 @@ final class SpikePlanner {
                 search.estimateMigration(
                     /* current= */ target, /* target= */ current, recent.state().sizeBytes()))
             + sites.estimateEndProbability()
-                * CompetingSites.RETENTION_SECONDS
+                * TimeScales.RECURRENCE_SECONDS
                 * Math.max(0, homeLoss);
     MoveOption option = options.evaluateTarget(target);
     if (option.gain() == 0 || forgoneScore < price) {
@@ -162,8 +158,8 @@ final class SpikePlanner {
     PlacementSearch search = round.getSearch(recent.state());
     GroupDemand demand = selectDemand(current.leader());
     double score = search.computeScore(current, demand);
-    return RETURN_SECONDS * (search.computeScore(target, demand) - score)
-        + CompetingSites.RETENTION_SECONDS
+    return TimeScales.RECENT_SECONDS * (search.computeScore(target, demand) - score)
+        + TimeScales.RECURRENCE_SECONDS
             * Math.max(0, search.computeScore(addLeader(target, current.leader()), demand) - score);
   }
 }

@@ -4,6 +4,7 @@ import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
+import dev.muro.cost.PlacementCosts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -27,13 +28,14 @@ record Traffic(
   /** With fewer samples, the busiest origin of some keys is too uncertain to act on. */
   static final int MIN_SAMPLE_COUNT = 20;
 
-  /** A row that fewer samples have locked may be a chance repetition. */
-  private static final int MIN_HOT_ROW_SAMPLE_COUNT = 10;
+  /** Enough for two significant parts, or for the rates of minor origins. */
+  static final int SUFFICIENT_SAMPLE_COUNT = 2 * MIN_SAMPLE_COUNT;
 
-  private static final double DOMINANT_SHARE = 0.75;
+  /** Fewer samples of one row or one site may be chance. */
+  static final int MIN_PART_SAMPLE_COUNT = 10;
 
-  /** Above this rate of commits to the keys of a read, its lease is almost never valid. */
-  private static final double MAX_LEASED_COMMITS_PER_SECOND = 5;
+  /** Beside a site with this share, the others cannot decide a leader. */
+  static final double DOMINANT_SHARE = 0.75;
 
   /** Creates traffic with unknown keys, so that every commit revokes all leases. */
   Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount) {
@@ -82,7 +84,7 @@ record Traffic(
       }
     }
     return readsByKey.values().stream()
-        .filter(reads -> reads.size() >= MIN_HOT_ROW_SAMPLE_COUNT)
+        .filter(reads -> reads.size() >= MIN_PART_SAMPLE_COUNT)
         .max(Comparator.comparingInt(List::size))
         .orElse(List.of());
   }
@@ -91,9 +93,9 @@ record Traffic(
     return sampleCount >= MIN_SAMPLE_COUNT;
   }
 
-  /** Returns whether so few commits meet the reads that read leases would mostly be valid. */
+  /** Returns whether so few commits meet the reads that read leases would be valid at times. */
   boolean isReadMostly() {
-    return getCommitsPerSecond() * conflictFraction < MAX_LEASED_COMMITS_PER_SECOND;
+    return PlacementCosts.leavesLeasesValid(getCommitsPerSecond() * conflictFraction);
   }
 
   double getRequestsPerSecond() {
@@ -134,7 +136,7 @@ record Traffic(
    */
   Traffic removeRareOrigins() {
     SiteId home = findHomeSite().orElse(null);
-    return sampleCount <= 2 * MIN_SAMPLE_COUNT && home != null && isDominatedBy(home)
+    return sampleCount <= SUFFICIENT_SAMPLE_COUNT && home != null && isDominatedBy(home)
         ? new Traffic(
             demands.stream().filter(demand -> demand.origin().equals(home)).toList(),
             hotRowDemands,

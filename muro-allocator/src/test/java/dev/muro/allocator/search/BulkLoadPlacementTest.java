@@ -7,6 +7,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Placement;
+import dev.muro.cost.PlacementCosts;
 import dev.muro.types.KeyCodec;
 import java.util.List;
 import java.util.Set;
@@ -223,7 +224,7 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
     }
     assertThat(cluster.getGroups())
         .filteredOn(group -> group.bytesByKeySpace().containsKey(SyntheticBank.ARCHIVE))
-        .allMatch(group -> group.sizeBytes() <= SizeLimits.MIN_LIMIT_BYTES);
+        .allMatch(group -> group.sizeBytes() <= PlacementCosts.UNRELATED_ROWS_GROUP_BYTES);
   }
 
   @Test
