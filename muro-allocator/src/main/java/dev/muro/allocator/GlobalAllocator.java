@@ -338,6 +338,7 @@ final class GlobalAllocator {
                   if (failure != null) {
                     LOG.error("the allocation search failed; the layout is unchanged", failure);
                   } else if (!stopped) {
+                    executor.cancelRebalancing(loadedSearch.listStalledGroups());
                     result
                         .decisions()
                         .forEach(decision -> startIfAllowed(decision, cluster.heldGroups()));

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -190,6 +191,18 @@ public final class MoveExecutor {
       }
     }
     return Optional.ofNullable(decision);
+  }
+
+  /** As {@link #cancelMove}, for the moves that rebalance one of {@code groupIds}. */
+  public void cancelRebalancing(Set<GroupId> groupIds) {
+    new TreeMap<>(runningMoves)
+        .forEach(
+            (moveId, decision) -> {
+              if (decision.kind() == Decision.Kind.REBALANCE
+                  && groupIds.contains(decision.groupId())) {
+                cancelMove(moveId);
+              }
+            });
   }
 
   /** Removes and returns the moves whose realized gain can now be computed. */

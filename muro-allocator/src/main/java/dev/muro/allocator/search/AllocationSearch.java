@@ -67,6 +67,11 @@ public final class AllocationSearch {
     return followsSpikes;
   }
 
+  /** Returns the groups whose running moves are optional and have stalled. Cancel those. */
+  public Set<GroupId> listStalledGroups() {
+    return histories.loadMoves.listStalledGroups();
+  }
+
   /** Returns the measured latency around each recent move that had enough requests. */
   public Map<Decision, MoveLatency> getMoveLatencies() {
     return evaluator.getLatencies();

@@ -16,10 +16,12 @@ final class FileSystems {
   /** Several compactions of a load. Other programs' files count after one or two such periods. */
   private static final double PERIOD_SECONDS = 600;
 
-  /** A file system that has refused new data for this long has no more than its present capacity. */
-private static final double MAX_LOW_SECONDS = 60;
+  /**
+   * A file system that has refused new data for this long has no more than its present capacity.
+   */
+  private static final double MAX_LOW_SECONDS = 60;
 
-/** An uneven load leaves no file system with so little. */
+  /** An uneven load leaves no file system with so little. */
   private static final double EMPTY_SHARES = 0.25;
 
   /** A node that reports no file system has one of its own. */

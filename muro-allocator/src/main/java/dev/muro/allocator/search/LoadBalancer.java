@@ -99,6 +99,7 @@ final class LoadBalancer {
             && !round.histories.hasRecentFailover()
             && (movesLeader
                 ? mayMoveLeader(group, rebalancing.get().target())
+                    && round.histories.loadMoves.mayMoveLeader(group)
                 : mayMoveFollower(group, rebalancing.get().target()))
             && !awaitsSmallerGroups
             && hasFreeSpace(group, rebalancing.get().target())
@@ -109,6 +110,7 @@ final class LoadBalancer {
                 "take load off " + round.topology.getNode(rebalancing.get().busyNode()).name(),
                 0);
     if (moved) {
+      round.histories.loadMoves.recordMove(group, rebalancing.orElseThrow().target());
       history.recordRebalancing();
       if (movesLeader) {
         round.histories.pressure.recordBalancing(site);

@@ -22,6 +22,7 @@ final class MoveHistories {
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
   final SitePressure pressure = new SitePressure();
+  final LoadMoves loadMoves = new LoadMoves();
   final SlowFollowers slowFollowers = new SlowFollowers();
   final FileSystems fileSystems = new FileSystems();
   final CpuCurveFitter cpuCurves;
@@ -52,6 +53,7 @@ final class MoveHistories {
 
   void beginRound(ClusterState cluster, RoundContext.Times times) {
     nowSeconds = times.nowSeconds();
+    loadMoves.beginRound(cluster, nowSeconds);
     if (!suspectNodes.equals(cluster.suspectNodes())) {
       lastFailoverSeconds = nowSeconds;
     }

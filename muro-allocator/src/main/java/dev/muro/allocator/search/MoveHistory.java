@@ -47,7 +47,7 @@ final class MoveHistory {
   private final Set<Shape> opportunityShapes = new HashSet<>();
   private double opportunitySeconds;
   private double forgoneScore;
-  private boolean hasConfirmedShift;
+
   private @Nullable Shape previousShape;
   private @Nullable Placement lostPlacement;
   private double lossSeconds;
@@ -413,21 +413,14 @@ final class MoveHistory {
   }
 
   /** Returns whether a shift of the clients has lasted long enough to follow it. */
-  boolean confirmShift(boolean copiesData, double nowSeconds) {
+  boolean isShiftConfirmed(boolean copiesData, double nowSeconds) {
     if (!isReversal(nowSeconds)) {
-      hasConfirmedShift =
-          opportunitySeconds
-              >= (copiesData ? TimeScales.SPIKE_SECONDS + TimeScales.ROUND_SECONDS : 0);
-      return hasConfirmedShift;
+      return opportunitySeconds
+          >= (copiesData ? TimeScales.SPIKE_SECONDS + TimeScales.ROUND_SECONDS : 0);
     }
     return opportunitySeconds
         >= (copiesData ? TimeScales.PROVEN_SECONDS : TimeScales.ROUND_SECONDS)
             * (2 << reversalCount);
-  }
-
-  /** Returns whether the opportunity is a shift of the clients that reverses no earlier move. */
-  boolean hasConfirmedShift() {
-    return hasConfirmedShift;
   }
 
   /**
@@ -441,7 +434,7 @@ final class MoveHistory {
     if (opportunityShapes.isEmpty()) {
       opportunityShapes.addAll(shapes);
       opportunitySeconds = 0;
-      hasConfirmedShift = false;
+
       forgoneScore = gain * times.windowSeconds();
     } else {
       opportunitySeconds += elapsedSeconds;
@@ -458,7 +451,7 @@ final class MoveHistory {
   void clearOpportunity() {
     opportunityShapes.clear();
     opportunitySeconds = 0;
-    hasConfirmedShift = false;
+
     forgoneScore = 0;
   }
 

@@ -40,13 +40,16 @@ final class NodeChooser {
   private final FittedCosts fittedCosts;
   private final DiskUsage disks;
   private final FamilyAlignment alignment;
+  private final LoadMoves loadMoves;
 
   NodeChooser(
       ClusterState cluster,
       NodeLoads loads,
       FittedCosts fittedCosts,
       DiskUsage disks,
-      FamilyAlignment alignment) {
+      FamilyAlignment alignment,
+      LoadMoves loadMoves) {
+    this.loadMoves = loadMoves;
     this.fittedCosts = fittedCosts;
     this.disks = disks;
     this.alignment = alignment;
@@ -204,7 +207,9 @@ final class NodeChooser {
         cluster.listServingNodes(topology.getSiteOf(busyNode)).stream()
             .filter(
                 node ->
-                    !current.voters().contains(node) && !cluster.getResources(node).isSaturated())
+                    !current.voters().contains(node)
+                        && !cluster.getResources(node).isSaturated()
+                        && !loadMoves.hasStalledRecently(node))
             .filter(
                 node ->
                     disks.hasCapacity(node, group.sizeBytes())

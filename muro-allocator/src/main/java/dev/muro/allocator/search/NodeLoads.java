@@ -9,10 +9,12 @@ import dev.muro.cost.PlacementCosts;
 import dev.muro.replica.GroupDescriptor;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -191,6 +193,17 @@ final class NodeLoads {
         pressure.recordLeaderMove(cluster.topology().getSiteOf(group.assignment().leader()));
       }
     }
+    // A copy explains the saturation of its sender and its receivers.
+    Set<NodeId> copyingNodes = new HashSet<>();
+    for (GroupState group : cluster.groups()) {
+      Assignment planned = cluster.getPlannedAssignment(group);
+      if (!CopyLimits.isNegligible(group, planned)) {
+        copyingNodes.add(group.assignment().leader());
+        planned.voters().stream()
+            .filter(node -> !group.assignment().voters().contains(node))
+            .forEach(copyingNodes::add);
+      }
+    }
     cluster
         .topology()
         .getNodeIds()
@@ -199,7 +212,8 @@ final class NodeLoads {
                 pressure.recordNode(
                     cluster,
                     node,
-                    hasClients(cluster.topology().getSiteOf(node))
+                    !copyingNodes.contains(node)
+                        && hasClients(cluster.topology().getSiteOf(node))
                         && countOwnLeaderShares(node) <= MAX_SHARES,
                     elapsedSeconds));
     double meanRequests = sumRequests() / cluster.topology().getSites().size();

@@ -100,12 +100,8 @@ final class PaybackRule {
         !history.hasBeenAtHome()
             && !option.target().leader().equals(current.leader())
             && traffic.findHomeSite().equals(Optional.of(option.target().leader()));
-    // The parts of a spread region move together, since a commit waits for the last one.
-    boolean followsClients =
-        round.cluster.isLargeSite(current.leader())
-            && !option.target().leader().equals(current.leader())
-            && history.hasConfirmedShift();
-    if ((history.isPlacedByLoad() || isFirstMoveHome || followsClients)
+
+    if ((history.isPlacedByLoad() || isFirstMoveHome)
         && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
       return 0;
     }
@@ -116,9 +112,28 @@ final class PaybackRule {
     double price =
         search.computePrice(migration)
             + search.computeInterferenceScore(current, option.target(), option.movedBytes());
-    return Math.max(
-        (price + computeRegainPrice(option) - gainShare * evidence.forgoneScore()) / option.gain(),
-        migration.responseSeconds() - evidence.seconds());
+    double waitSeconds =
+        Math.max(
+            (price + computeRegainPrice(option) - gainShare * evidence.forgoneScore())
+                / option.gain(),
+            migration.responseSeconds() - evidence.seconds());
+    return followsShiftOfSpreadRows(option)
+        ? Math.min(
+            waitSeconds, TimeScales.SPIKE_SECONDS + TimeScales.ROUND_SECONDS - evidence.seconds())
+        : waitSeconds;
+  }
+
+  /**
+   * The parts of a spread region follow their clients together: a commit waits for the last one.
+   */
+  private boolean followsShiftOfSpreadRows(MoveOption option) {
+    SiteId target = option.target().leader();
+    return option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+        && round.cluster.isLargeSite(current.leader())
+        && !target.equals(current.leader())
+        && traffic.isDominatedBy(target)
+        && !history.hasRemainingClients(
+            current.leader(), traffic.getRequestsPerSecondFrom(current.leader()));
   }
 
   /**

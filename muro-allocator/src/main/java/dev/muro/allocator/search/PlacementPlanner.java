@@ -301,7 +301,7 @@ final class PlacementPlanner {
         () ->
             returned
                 ? history.isReturnConfirmed()
-                : displaced || history.confirmShift(needsCopy, nowSeconds));
+                : displaced || history.isShiftConfirmed(needsCopy, nowSeconds));
     return true;
   }
 

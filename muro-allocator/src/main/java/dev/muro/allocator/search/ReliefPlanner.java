@@ -130,6 +130,7 @@ final class ReliefPlanner {
               || round.cluster.getResources(state.assignment().leader()).isSaturatedByRequests();
       if (!isOwn
           && isWorthwhile
+          && round.alignment.findAnchor(state).isEmpty()
           && !keySpaceIds.isEmpty()
           && round.isMovable(state)
           && !round.histories.getHistory(state).hasBeenAtHome()

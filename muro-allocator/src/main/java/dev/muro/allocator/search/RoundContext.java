@@ -92,7 +92,13 @@ final class RoundContext {
     this.disks = new DiskUsage(cluster, histories.fileSystems, times.elapsedSeconds());
 
     this.nodeChooser =
-        new NodeChooser(cluster, loads, histories.cpuCurves.getFittedCosts(), disks, alignment);
+        new NodeChooser(
+            cluster,
+            loads,
+            histories.cpuCurves.getFittedCosts(),
+            disks,
+            alignment,
+            histories.loadMoves);
     this.copyLimits = new CopyLimits(cluster);
   }
 

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four sites of 24 one-core nodes, whose disks are over half full of documents. */
 class DocumentSitesTest extends SyntheticClusterTestBase {
@@ -82,11 +84,12 @@ class DocumentSitesTest extends SyntheticClusterTestBase {
     assertThat(cluster.run(120, createTraffic())).noneMatch(move -> move.copiedBytes() > 1_000_000);
   }
 
-  @Test
-  void regionFollowsItsClientsWithoutItsDocuments() {
+  @ParameterizedTest(name = "after {0} s of requests")
+  @ValueSource(ints = {0, 120})
+  void regionFollowsItsClientsWithoutItsDocuments(int earlierSeconds) {
     createCluster();
     loadThroughTheSites();
-    cluster.run(120, createTraffic());
+    cluster.run(earlierSeconds, createTraffic());
     int region = 1;
     int site =
         IntStream.range(0, DOCUMENT_SITE_COUNT)

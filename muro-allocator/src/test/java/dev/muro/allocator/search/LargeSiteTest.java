@@ -85,6 +85,23 @@ class LargeSiteTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void stalledMoveIsCancelledAndItsReceiverAvoided() {
+    loadThroughTheSites();
+    List<NodeId> siteNodes = cluster.topology.getNodesOf(new SiteId(1));
+    // The agent leads nothing after a load, so it is the first receiver.
+    cluster.stalledNodes.add(siteNodes.getFirst());
+
+    List<SyntheticCluster.Move> moves = cluster.run(240, createEvenLoad(RATE));
+
+    List<SyntheticCluster.Move> stalled =
+        moves.stream().filter(move -> move.receivers().contains(siteNodes.getFirst())).toList();
+    assertThat(stalled)
+        .isNotEmpty()
+        .allMatch(move -> move.startSecond() < stalled.getFirst().startSecond() + 60);
+    assertThat(cluster.describeCluster().pendingMoves()).isEmpty();
+  }
+
+  @Test
   void followersOfARegionThatRequestsSplitAreSpreadToo() {
     splitByRequests(60);
 

@@ -78,6 +78,9 @@ final class SyntheticCluster {
   final List<Move> moves = new ArrayList<>();
   final Set<NodeId> deadNodes = new HashSet<>();
 
+  /** The nodes whose new copies never catch up. */
+  final Set<NodeId> stalledNodes = new HashSet<>();
+
   /** The nodes that lag as followers, from the next change of a group on. */
   final Set<NodeId> laggingNodes = new HashSet<>();
 
@@ -160,6 +163,13 @@ final class SyntheticCluster {
         updateFreeSpace();
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         search.decide(describeCluster(), getWorkload(), nowSecond).forEach(this::startMove);
+        search
+            .listStalledGroups()
+            .forEach(
+                id -> {
+                  pendingMoves.remove(id);
+                  runningMoves.removeIf(move -> move.decision().groupId().equals(id));
+                });
         long roundNanos =
             ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
         searchCpuNanos += roundNanos;
@@ -378,7 +388,10 @@ final class SyntheticCluster {
                 .toList()
             : List.of();
     long copiedBytes = group.sizeBytes() * receivers.size();
-    int finishSecond = nowSecond + 1 + (int) (copiedBytes / copyBytesPerSecond);
+    int finishSecond =
+        receivers.stream().anyMatch(stalledNodes::contains)
+            ? Integer.MAX_VALUE
+            : nowSecond + 1 + (int) (copiedBytes / copyBytesPerSecond);
     decision.listGroups().forEach(id -> pendingMoves.put(id, decision.action()));
     moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes, receivers));
     runningMoves.add(moves.getLast());
