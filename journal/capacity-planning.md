@@ -48,6 +48,24 @@ The first two shapes were not run again.
 On 41 sites, a site at 500 operations/s got a capacity of 4,000, and then served 20,400. Timers and reports were most of its measured time. So a period with less than 0.05 modelled cores is now ignored, and the model's figure applies.
 That change was tested only in virtual time.
 
+### The busiest loop, and quiet nodes
+
+I logged each period's modelled work and measured time on three sites with the optimizing compiler, 60,000 accounts and 4 million postings, on a shared machine. The hot node had its own cores. The other two nodes, the emulator and the generator shared two.
+
+| Finding | Change |
+|---|---|
+| On two cores, the sessions took 0.8 cores and the node loop 0.4. So one thread is full at about 70% utilization, which explains the earlier 45% too much. | A node's utilization is that of its cores or of its busiest thread, whichever is higher. The modelled work is likewise the highest of three: all cores, the node loop, and a session loop per two cores. |
+| At 760 operations/s, one cost 330 µs; at 13,500/s, 85 µs. No r fits both, and a node's constant work varies with the cluster. | Periods under 0.05 modelled cores *per core* are ignored. Such a node counts as the median measured one, or else as 1.2 times the model. That factor was chosen from the three shapes below. |
+| After a restart on one core instead of two, the prediction stayed at 37,000 for a capacity of 13,000. | The stored curves have their core count. |
+| A quiet site's prediction came from its followers' curves, which were those of quiet nodes too. | The second change covers that. |
+
+I also tried a power of the utilization on these and the earlier points, by hand. An exponent of 1.8 fits about as well as r = 1.5, and is as wrong for a quiet node with constant work.
+
+| Nodes of a site | Measured capacity | Predicted at even load | At the peak | How |
+|---|---|---|---|---|
+| One of one core | 13,000 | 11,800 to 12,900 | 12,100 to 13,500, from 6,000/s on | One run of `capacity`, polled every 5 s. The node had been at that peak once before. With cold code, it predicted 6,800 for 10 s. |
+| The same, at the standby after the site was killed | 9,800 before the first misses; 12,800 in the best 5 s | 12,600 to 13,000 | | One run. The standby's compiler took 0.08 cores. |
+
 ### Fitting
 
 A period counts only if the work was steady before and after it, since the sample window lags the utilization.
@@ -69,5 +87,5 @@ On a running cluster the first version recorded no latency at all: the filter of
 ## What remains
 
 - The prediction varies by half within one payday, as the first steady periods replace those of the warm-up.
-- Few thresholds became prices: the size of a group, the confirmation of spikes, the commit rate that forbids leases, and a copy at a peak. About 200 constants remain, most of them parameters of estimators and bounds. The target was half of 187.
+- [The thresholds](allocator-thresholds.md) have their own entry.
 - An audit's gateway is the node that its client chose, also at a hot site.

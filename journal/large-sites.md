@@ -60,9 +60,23 @@ Payday then moved nothing in the simulator, against 27 to 34 moves before.
 | On 72 machines, the first group's only move was a copy that never caught up, so it was not split. Its nodes also held the catalog, which lost its leader. | No copy precedes the first split. The first group leaves the system group's nodes while it is empty. |
 | 45 groups of dropped tables gathered on three nodes during the next load. | They merge in pairs, and not during a load. |
 
+## What 96 real machines showed
+
+That run had the first of these changes only. A region shifted to a new site of 24 machines at 830 operations/s. **It did not reach home latency in 125 s,** and copied 2.1% of a region. Most parts had moved 40 to 70 s after the shift.
+The machines' processes got a third of their cores, and a copy of 37 MB took 5 to 11 s. The changes below were tested only in virtual time.
+
+| Observation | Cause | Change |
+|---|---|---|
+| One part never moved. | An earlier move for load never caught up, and blocked its group. Two others failed at the same receiver. | Such a move is cancelled after 40 s plus a second per MB, and its receiver is avoided for five minutes. |
+| Several parts moved only their accounts, and their history later or never. | Elections and moves had left them without a proven leader, so their shift was not confirmed as one. | Any small part follows a site that has dominated it for 22 s, if its own site's clients have left. |
+| 48 splits and 40 moves for load in 150 s. One group changed its node seven times. | Probably a chain: a copy delays a small node's loop, and a node that is saturated beside idle ones gives up its leaders. | A node that sends or receives a copy is no such outlier. A leader's third move waits 30 s, its fourth 90 s. |
+| Relief handed groups of documents to other sites. | They had too few samples to show their clients. | Rows stay in the site of their parent rows. |
+
+A new machine received its first two groups, 3.2 GB, in 4.5 minutes beside the traffic. It was not watched until it had its share. A repair of 2 GB took 2.5 to 8 minutes beside the load.
+
 ## What remains
 
 - A lost machine's copies come from about three leaders, because a part's documents stay on its nodes.
 - In a site with larger machines, a load puts the documents on those too. They reach the small machines' disks only when the large ones are full, or after the load.
 - The first requests rebalance every site for a surge. With the simulator's skew, in which the first 18% of the customers send half of the requests, that copies 28% of one copy of the narrow data, mostly within the sites.
-- A running move is not interrupted, so a copy that never catches up still blocks its group.
+- Only a move for load is cancelled when it stalls. Any other still blocks its group.
