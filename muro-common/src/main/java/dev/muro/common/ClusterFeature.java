@@ -29,7 +29,8 @@ public enum ClusterFeature {
   PACKED_HINTS(10, "packed hint segments, and their copies on all nodes of a site"),
   STAGED_PARTS(
       10, "staged deltas, conditions and reads, and staged writes that lock only their keys"),
-  LOAD_RESERVATIONS(10, "a reservation before a large commit");
+  LOAD_RESERVATIONS(10, "a reservation before a large commit"),
+  CATALOG_DELTAS(10, "an announcement of only the changes of the catalog");
 
   private final int protocolVersion;
   private final String description;

@@ -115,8 +115,10 @@ public final class CatalogStore {
         (_, _, message) -> {
           if (!message.equals(lastAnnouncement)) {
             CompletableFuture<Void> adoption = new CompletableFuture<>();
+            CompletableFuture<Void> previous = lastAdoption;
             lastAdoption = adoption;
-            executor.execute(() -> adoptAnnouncement(message, adoption));
+            // In order, since a delta needs the version before it.
+            Futures.logFailure(previous.thenRunAsync(() -> adoptAnnouncement(message, adoption), executor));
           }
         });
   }
@@ -206,7 +208,15 @@ public final class CatalogStore {
 
   private void adoptAnnouncement(Bytes message, CompletableFuture<Void> adoption) {
     try {
-      adoptCatalog(StoredCatalog.decode(message));
+      CatalogDelta delta = CatalogDelta.tryDecode(message);
+      StoredCatalog announced =
+          delta == null ? StoredCatalog.decode(message) : delta.applyTo(cache.getCatalog());
+      // A node that has missed a version reads the catalog at the next renewal of its lease.
+      if (announced != null) {
+        adoptCatalog(announced);
+      } else {
+        LOG.debug("an announced change does not apply to version {}", cache.getCatalog().version());
+      }
     } finally {
       adoption.complete(null);
     }
@@ -354,11 +364,16 @@ public final class CatalogStore {
 
   /** Gives {@code committed} to all nodes, unless this one already has it. */
   public void announceCatalog(StoredCatalog committed, long commitTimestamp) {
-    if (committed.catalog().version() > cache.getCatalog().version()) {
+    Catalog previous = cache.getCatalog();
+    if (committed.catalog().version() > previous.version()) {
       StoredCatalog announced = committed.raiseMinimumTimestamp(commitTimestamp);
       adoptCatalog(announced);
       if (getNodeCount() > 1) {
-        Bytes message = announced.encode();
+        CatalogDelta delta =
+            topology.isActive(ClusterFeature.CATALOG_DELTAS)
+                ? CatalogDelta.compute(previous, announced)
+                : null;
+        Bytes message = delta == null ? announced.encode() : delta.encode();
         lastAnnouncement = message;
         transport.sendToAll(topology.getNodeIds(), Service.CATALOG, TrafficClass.QUERY, message);
       }
