@@ -166,12 +166,7 @@ public record SqlType(
 
   /** Returns whether {@link #resolveName} knows {@code name}. */
   public static boolean isBuiltInName(String name) {
-    try {
-      TypeNames.resolveKind(name);
-      return true;
-    } catch (MuroException _) {
-      return false;
-    }
+    return TypeNames.findKind(name) != null;
   }
 
   /** Returns whether PostgreSQL has a built-in type {@code name}, supported or not. */

@@ -1,5 +1,6 @@
 package dev.muro.types;
 
+import org.jspecify.annotations.Nullable;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.Arrays;
@@ -24,6 +25,14 @@ final class TypeNames {
   private TypeNames() {}
 
   static TypeKind resolveKind(String name) {
+    TypeKind kind = findKind(name);
+    if (kind == null) {
+      throw createUndefinedError(name);
+    }
+    return kind;
+  }
+
+  static @Nullable TypeKind findKind(String name) {
     return switch (name) {
       case "bool", "boolean" -> TypeKind.BOOLEAN;
       case "int2", "smallint" -> TypeKind.INT2;
@@ -53,7 +62,7 @@ final class TypeNames {
                           && !kind.hasRowType()
                           && kind != TypeKind.UNKNOWN)
               .findFirst()
-              .orElseThrow(() -> createUndefinedError(name));
+              .orElse(null);
     };
   }
 
