@@ -11,4 +11,6 @@
 - **Rejected:** moving the snapshot forward needs the earlier reads to be unchanged, which busy rows are not. A timestamp in the future would make all writers wait.
 - **Cost:** in the first second after a leader's crash or pause, the first query of every block waits until that second ends, instead of 200 ms. A slow leader delays it by up to 1 s.
 - **Tests:** `SlowLeaderSnapshotTest` and `LateGroupTest.snapshotReadsRowsThatOthersChangeWhileItsRequestIsDelayed`.
-- **Still open:** in about 1% of the runs of `BlockSimulationTest.layoutChangesFailNoBlock`, a round ends without a group although nothing has failed (seed 526 on fb55aad3). There, the new group of a split, with read leases, answered nothing for over 1 s; why is not known. No read has failed for it in 226 runs.
+- **A second cause, fixed:** during an outage a node sends one retry per 50 ms, and the skipped retries also advanced a call's turn through the voters. A call could thus miss a re-elected leader for over 1 s.
+- **Still open:** in 2 of 600 further runs of `BlockSimulationTest.layoutChangesFailNoBlock`, a round ended without a group although nothing had failed. In both, the new group of a split was merged again at once, so its election and its freeze
+  together took 1 s, the round's limit. A longer limit would make all blocks wait for one group. No read has failed for it.

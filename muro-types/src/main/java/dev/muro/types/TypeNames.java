@@ -1,10 +1,10 @@
 package dev.muro.types;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.Arrays;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the type names of PostgreSQL's dialect to kinds. */
 final class TypeNames {

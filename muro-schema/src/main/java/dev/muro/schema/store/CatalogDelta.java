@@ -1,7 +1,5 @@
 package dev.muro.schema.store;
 
-import java.util.zip.CRC32C;
-import java.util.HashMap;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SchemaObject;
 import dev.muro.common.Bytes;
@@ -10,9 +8,11 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,9 @@ record CatalogDelta(
 
   private static final Codec<CatalogDelta> CODEC = Codec.of(CatalogDelta.class);
 
-  /** Returns the delta for which {@link #applyTo} makes {@code next} of {@code base}, if any does. */
+  /**
+   * Returns the delta for which {@link #applyTo} makes {@code next} of {@code base}, if any does.
+   */
   static @Nullable CatalogDelta compute(Catalog base, StoredCatalog next) {
     Catalog target = next.catalog();
     Map<SchemaObject, Integer> baseIndexes = new HashMap<>();

@@ -118,7 +118,8 @@ public final class CatalogStore {
             CompletableFuture<Void> previous = lastAdoption;
             lastAdoption = adoption;
             // In order, since a delta needs the version before it.
-            Futures.logFailure(previous.thenRunAsync(() -> adoptAnnouncement(message, adoption), executor));
+            Futures.logFailure(
+                previous.thenRunAsync(() -> adoptAnnouncement(message, adoption), executor));
           }
         });
   }

@@ -44,7 +44,8 @@ class CatalogAnnouncementTest {
         IntStream.range(0, 100)
             .mapToObj("CREATE TABLE filler_%d (id bigint PRIMARY KEY, name text)"::formatted)
             .toArray(String[]::new);
-    cluster.await(cluster.submitTask(0, node -> SqlSession.runTransaction(node, false, statements)));
+    cluster.await(
+        cluster.submitTask(0, node -> SqlSession.runTransaction(node, false, statements)));
   }
 
   @Test
