@@ -14,6 +14,9 @@ final class RealTimeBudget {
   /** The rest of the CPUs' time is for the collector, the compilers and the store. */
   private static final double MAX_TOTAL_SHARE = 0.88;
 
+  /** The same while the compiler starves that would make those threads several times faster. */
+  private static final double MAX_COLD_TOTAL_SHARE = 0.5;
+
   /** The loops need their cores most while they drain a backlog, so only a lasting one counts. */
   static final long TOLERATED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -25,10 +28,15 @@ final class RealTimeBudget {
   private long previousNanos;
   private long exceededNanos;
   private long remainingHoldNanos;
+  private double maxTotalShare = MAX_TOTAL_SHARE;
 
   RealTimeBudget(int cpuCount, long nowNanos) {
     this.cpuCount = cpuCount;
     previousNanos = nowNanos;
+  }
+
+  void setCodeCold(boolean isCold) {
+    maxTotalShare = isCold ? MAX_COLD_TOTAL_SHARE : MAX_TOTAL_SHARE;
   }
 
   /**
@@ -49,7 +57,7 @@ final class RealTimeBudget {
     previousNanos = nowNanos;
     boolean isExceeded =
         maxNanos >= MAX_THREAD_SHARE * intervalNanos
-            || totalNanos >= MAX_TOTAL_SHARE * cpuCount * intervalNanos;
+            || totalNanos >= maxTotalShare * cpuCount * intervalNanos;
     exceededNanos = isExceeded ? exceededNanos + intervalNanos : 0;
     remainingHoldNanos =
         exceededNanos >= TOLERATED_NANOS

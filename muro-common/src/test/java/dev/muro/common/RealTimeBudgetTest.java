@@ -37,6 +37,15 @@ final class RealTimeBudgetTest {
   }
 
   @Test
+  void coldCodeLeavesHalfOfTheCpusToTheCompiler() {
+    recordInterval(1, 0, 0);
+    assertThat(recordInterval(TOLERATED_NANOS, 0.8, 0.6)).isTrue();
+    budget.setCodeCold(true);
+    assertThat(recordInterval(TOLERATED_NANOS, 0.5, 0.4)).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS, 0.8, 0.6)).isFalse();
+  }
+
+  @Test
   void oneLateIntervalSuspendsThePriority() {
     recordInterval(1, 0, 0);
     assertThat(recordInterval(TOLERATED_NANOS, 0.95, 0.95)).isFalse();
