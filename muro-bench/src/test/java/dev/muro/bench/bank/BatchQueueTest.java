@@ -16,6 +16,14 @@ class BatchQueueTest {
   }
 
   @Test
+  void finishedConnectionTakesHalfOfTheLongestRemainder() {
+    BatchQueue batches = new BatchQueue(16, 2);
+
+    assertThat(takeAll(batches, 1)).containsExactly(8, 9, 10, 11, 12, 13, 14, 15, 4, 5, 6, 7);
+    assertThat(takeAll(batches, 0)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
   void connectionsShareASingleRangeUntilItIsCancelled() {
     BatchQueue batches = new BatchQueue(8, 1);
 
