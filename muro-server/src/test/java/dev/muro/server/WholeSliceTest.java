@@ -163,33 +163,33 @@ class WholeSliceTest extends ClusterTestBase {
   @Test
   void infiniteTimesLieInTheFirstAndTheLastSlice() throws Exception {
     executeSql(
-        "CREATE TABLE visits (id int PRIMARY KEY, seen_at timestamptz NOT NULL)",
-        "CREATE INDEX ON visits (seen_at)");
+        "CREATE TABLE sightings (id int PRIMARY KEY, seen_at timestamptz NOT NULL)",
+        "CREATE INDEX ON sightings (seen_at)");
     copyRows(
-        "visits",
+        "sightings",
         Stream.concat(
             Stream.of("5000\t-infinity", "-1\tinfinity"),
             IntStream.range(0, 1000)
                 .mapToObj(id -> id + "\t" + LocalDate.of(2024, 1, 1).plusDays(id / 10))));
     List<TableLayout.Slice> slices =
-        cluster.getNode(3).getCatalog().getTable("visits").layout().slices();
+        cluster.getNode(3).getCatalog().getTable("sightings").layout().slices();
     assertThat(slices.get(1).lowerBound())
         .isEqualTo(KeyCodec.encode(Instant.parse("2024-02-01T00:00:00Z")));
 
     for (int round = 0; round < 2; round++) {
-      assertSqlState("23505", "INSERT INTO visits VALUES (5000, 'infinity')");
-      assertSqlState("23505", "INSERT INTO visits VALUES (-1, '2024-02-02')");
-      assertSqlState("23505", "INSERT INTO visits VALUES (500, '-infinity')");
-      assertThat(executeSql("SELECT id FROM visits ORDER BY seen_at"))
+      assertSqlState("23505", "INSERT INTO sightings VALUES (5000, 'infinity')");
+      assertSqlState("23505", "INSERT INTO sightings VALUES (-1, '2024-02-02')");
+      assertSqlState("23505", "INSERT INTO sightings VALUES (500, '-infinity')");
+      assertThat(executeSql("SELECT id FROM sightings ORDER BY seen_at"))
           .hasSize(1002)
           .startsWith("5000")
           .endsWith("-1");
-      assertThat(executeSql("SELECT id FROM visits WHERE seen_at = 'infinity'"))
+      assertThat(executeSql("SELECT id FROM sightings WHERE seen_at = 'infinity'"))
           .containsExactly("-1");
-      executeSql("CALL muro.close_slices('visits')");
+      executeSql("CALL muro.close_slices('sightings')");
     }
-    executeSql("CALL muro.drop_slices('visits', '2024-02-01')");
-    assertThat(executeSql("SELECT id FROM visits WHERE NOT isfinite(seen_at)"))
+    executeSql("CALL muro.drop_slices('sightings', '2024-02-01')");
+    assertThat(executeSql("SELECT id FROM sightings WHERE NOT isfinite(seen_at)"))
         .containsExactly("-1");
   }
 
