@@ -106,6 +106,14 @@ Seconds on a real region of 48.8 million postings, on two cores at a load averag
 The search for dormant accounts merges twelve months, in runs of three rows. A heap took nine comparisons per run. A slice that has advanced nearly always belongs at the end, which one comparison shows.
 In the totals, comparing keys for the two path joins now takes about a quarter, and building them an eighth. Joining on the segments' integer columns would avoid both.
 
+Slices are now merged by parent for `EXISTS`, a scan skips the conditions that a whole slice satisfies, and a hash join's probe builds no keys. On half a region, with two cores of a shared machine,
+two alternating starts of each build ran each query three times. The builds also differ by an hour of other changes.
+
+| ms | Totals | Flows | Dormant | Skewed join |
+|---|---|---|---|---|
+| Before | 132 to 225 | 164 to 243 | 661 to 836 | 66 to 177 |
+| After | 115 to 165 | 136 to 195 | 444 to 612 | 47 to 118 |
+
 The first totals took 1.7 s after the load, and 2.0 s when 15 s had passed since a restart. Directly after a start without the warm-up they took 7.3 s, of which the query had 1.7 s of CPU:
 the compiler, cache loads and statistics had the rest. Over half of the query builds the column blocks of accounts and customers, which a restart discards. **So the target of 1 s is missed.**
 

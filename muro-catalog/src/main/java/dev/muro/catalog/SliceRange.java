@@ -36,6 +36,29 @@ public record SliceRange(int start, int end) {
     return range;
   }
 
+  /**
+   * Returns {@code filter} without the comparisons that all values of the slice {@code sliceIndex}
+   * satisfy.
+   */
+  public static Expression removeImpliedConjuncts(
+      TableLayout layout, int sliceIndex, Expression filter, @Nullable EvaluationContext context) {
+    // The last slice has the NULLs.
+    if (sliceIndex == layout.slices().size() - 1) {
+      return filter;
+    }
+    return Expressions.combineConjuncts(
+        Expressions.splitConjuncts(filter).stream()
+            .filter(
+                conjunct ->
+                    !(conjunct instanceof Expression.Comparison(var operator, var left, var right))
+                        || pruneSlices(
+                                layout,
+                                new Expression.Comparison(operator.negate(), left, right),
+                                context)
+                            .containsSlice(sliceIndex))
+            .toList());
+  }
+
   public boolean containsSlice(int sliceIndex) {
     return start <= sliceIndex && sliceIndex < end;
   }

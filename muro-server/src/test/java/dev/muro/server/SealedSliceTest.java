@@ -32,6 +32,10 @@ class SealedSliceTest extends ClusterTestBase {
           "SELECT * FROM %s WHERE account = 5 AND id IN (5, 405, 805, 6) ORDER BY id",
           "SELECT count(*), sum(account) FROM owners o WHERE NOT EXISTS (SELECT FROM %s p WHERE p.account = o.account AND amount BETWEEN 1500 AND 1600)",
           "SELECT count(*), sum(account) FROM owners o WHERE EXISTS (SELECT FROM %s p WHERE p.account = o.account AND memo = 'memo 1' AND amount > 4000)",
+          "SELECT count(*), sum(amount) FROM %s WHERE posted_at >= '2020-02-01' AND '2020-03-01' > posted_at",
+          "SELECT count(*), sum(amount) FROM %s WHERE posted_at > '2020-02-01' AND posted_at <= '2020-03-01'",
+          "SELECT count(*), sum(amount) FROM %s WHERE posted_at <> '2020-02-01' AND posted_at < '2020-02-20'",
+          "SELECT count(*), sum(amount) FROM %s WHERE posted_at = '2020-02-01' OR posted_at IS NULL",
           "SELECT md5(string_agg(document, '' ORDER BY id)) FROM %s");
 
   private final AtomicInteger restartCount = new AtomicInteger();
@@ -67,7 +71,8 @@ class SealedSliceTest extends ClusterTestBase {
     executeOnBoth("UPDATE %s SET amount = amount + 1 WHERE account = 77");
     executeOnBoth("UPDATE %s SET posted_at = posted_at + interval '31 days' WHERE id = 405");
     executeOnBoth("DELETE FROM %s WHERE account = 5 AND id < 100");
-    executeOnBoth("INSERT INTO %s VALUES (5, 6, 1, '2020-01-02')");
+    executeOnBoth(
+        "INSERT INTO %s VALUES (5, 6, 1, '2020-01-02'), (6, -1, 2, '2020-02-01'), (6, -2, 4, '2020-03-01')");
     checkAnswers();
 
     executeSql(backup);

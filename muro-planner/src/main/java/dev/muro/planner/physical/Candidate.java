@@ -2,14 +2,17 @@ package dev.muro.planner.physical;
 
 import dev.muro.common.Invariants;
 import dev.muro.cost.Cost;
+import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * One physical plan of a relation.
@@ -111,21 +114,45 @@ record Candidate(
     if (!(node instanceof PlanNode.Project(PlanNode.RangeScan(TableRead read), var expressions))) {
       return node;
     }
-    int last = read.outputColumns().size() - 1;
-    if (last < 1
-        || read.outputColumns().get(last) != read.table().columns().size()
-        || expressions.stream()
-            .anyMatch(each -> Expressions.getReferencedColumns(each).get(last))) {
-      return node;
+    return hasUnusedKey(read, expressions)
+        ? new PlanNode.Project(
+            createScan(read, read.outputColumns().subList(0, read.outputColumns().size() - 1)),
+            expressions)
+        : node;
+  }
+
+  /** The same for a hash join. The first column replaces the key, so that no index changes. */
+  static PlanNode dropUnusedProbeKey(PlanNode.HashJoin join) {
+    JoinSpecification specification = join.specification();
+    if (!(join.probe() instanceof PlanNode.RangeScan(TableRead read))
+        || specification.outputColumns().contains(specification.probeWidth() - 1)
+        || !hasUnusedKey(
+            read,
+            Stream.concat(join.probeKeys().stream(), Stream.of(specification.residual()))
+                .toList())) {
+      return join;
     }
-    TableRead narrowed =
+    List<Integer> columns = new ArrayList<>(read.outputColumns());
+    columns.set(columns.size() - 1, columns.getFirst());
+    return new PlanNode.HashJoin(
+        createScan(read, columns), join.build(), join.probeKeys(), join.buildKeys(), specification);
+  }
+
+  private static boolean hasUnusedKey(TableRead read, List<Expression> expressions) {
+    int last = read.outputColumns().size() - 1;
+    return last >= 1
+        && read.outputColumns().get(last) == read.table().columns().size()
+        && expressions.stream().noneMatch(each -> Expressions.getReferencedColumns(each).get(last));
+  }
+
+  private static PlanNode createScan(TableRead read, List<Integer> outputColumns) {
+    return new PlanNode.RangeScan(
         new TableRead(
             read.table(),
             read.filter(),
-            List.copyOf(read.outputColumns().subList(0, last)),
+            List.copyOf(outputColumns),
             read.forUpdate(),
-            read.waitPolicy());
-    return new PlanNode.Project(new PlanNode.RangeScan(narrowed), expressions);
+            read.waitPolicy()));
   }
 
   private static int findColumn(int variable, List<Integer> variables) {

@@ -348,12 +348,13 @@ final class JoinPlanner {
     List<Integer> outputs = shape.selectOutputs(probe, build.variables(), distribution);
     return new Candidate(
         () ->
-            new PlanNode.HashJoin(
-                probe.createNode(),
-                build.createNode(),
-                probe.resolve(probeKeys),
-                build.resolve(buildKeys),
-                shape.createSpecification(probe, build.variables(), residual, outputs)),
+            Candidate.dropUnusedProbeKey(
+                new PlanNode.HashJoin(
+                    probe.createNode(),
+                    build.createNode(),
+                    probe.resolve(probeKeys),
+                    build.resolve(buildKeys),
+                    shape.createSpecification(probe, build.variables(), residual, outputs))),
         List.of(probe, build),
         outputs,
         outputRows,

@@ -46,9 +46,9 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   /** One per slice; empty while their memory is not reserved. */
   private final List<SliceScan> slices = new ArrayList<>();
 
-  /** The last size of the buffers of {@link #slices}. New ones would grow to it again. */
   private int distinctValueCount = Integer.MAX_VALUE;
 
+  /** The last size of the buffers of {@link #slices}. New ones would grow to it again. */
   private long bufferBytes;
 
   private final ColumnOperator rows = new RowConverter(this::readRows);
@@ -89,6 +89,7 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
           new Span(Bytes.min(range.end(), Bytes.max(range.start(), minSuffix)), range.end());
       if (!remainder.isEmpty()) {
         segment = openSegment(remainder);
+        segment.allowOneRowPerPrefix(distinctValueCount);
         batch = segment.nextColumns();
       }
     }
@@ -108,6 +109,7 @@ public final class RangeScanOperator implements ColumnOperator, TaskResource {
   public void allowOneRowPerPrefix(int valueCount) {
     distinctValueCount = valueCount;
     slices.forEach(slice -> slice.allowOneRowPerPrefix(valueCount));
+    segment.allowOneRowPerPrefix(valueCount);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.join.PathInput;
 import dev.muro.exec.plan.TableRead;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ final class SliceMerger implements ColumnOperator {
   private int queueEnd;
   private int[] runRows = {};
 
+  /** Replaces the queue once the consumer needs only one row per prefix. */
+  private @Nullable PrefixMerger prefixMerger;
+
   SliceMerger(List<ColumnOperator> inputs, TableRead read) {
     output = new ColumnBatch(read.outputColumns().size());
     queue = new PathInput[8 * inputs.size()];
@@ -36,7 +40,19 @@ final class SliceMerger implements ColumnOperator {
   }
 
   @Override
+  public void allowOneRowPerPrefix(int valueCount) {
+    if (prefixMerger == null && valueCount != Integer.MAX_VALUE) {
+      List<PathInput> slices = new ArrayList<>(unreadSlices);
+      slices.addAll(Arrays.asList(queue).subList(queueStart, queueEnd));
+      prefixMerger = new PrefixMerger(slices, output.getWidth(), valueCount);
+    }
+  }
+
+  @Override
   public @Nullable ColumnBatch nextColumns() {
+    if (prefixMerger != null) {
+      return prefixMerger.nextColumns();
+    }
     for (PathInput slice : unreadSlices) {
       slice.readBatch();
       if (!slice.isFinished) {

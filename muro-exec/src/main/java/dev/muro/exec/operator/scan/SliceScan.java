@@ -1,5 +1,6 @@
 package dev.muro.exec.operator.scan;
 
+import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -63,7 +64,10 @@ final class SliceScan implements AutoCloseable {
                   ? table.id()
                   : table.layout().getKeySpaceId(slice, group),
               table.columns().size(),
-              isDirect ? read.filter() : Expression.Constant.TRUE,
+              isDirect
+                  ? SliceRange.removeImpliedConjuncts(
+                      table.layout(), slice, read.filter(), context.evaluation())
+                  : Expression.Constant.TRUE,
               columns,
               listCachedColumns(table, groupColumns));
       parts.add(new Part(new BlockScan(source, request, context.evaluation()), columns));
