@@ -86,7 +86,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [Changes for consumers: a stream of keys, and rounds of timestamps](change-stream.md)
 - [Runs of the allocator and power losses on earlier builds](measurements-of-earlier-builds.md)
 - [Following PostgreSQL](subscriptions.md)
-- [One change stream per group: a design](change-stream.md)
 - [Column blocks and vectorized operators](column-blocks.md)
 - [Commit protocol: validated locks, attempts that are never resent](commit-protocol.md)
 - [Deltas and escrow](deltas-and-escrow.md)
