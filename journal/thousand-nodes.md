@@ -43,6 +43,10 @@ The simulator's tasks take no time, so it hides races with slow work. Real proce
 | 2 of 72 nodes on separate machines exited at `cluster init` with "Address already in use". | A waiting node closes its HTTP port and binds it again. Netty's loop can end without closing its channels if it is serving a request: 66 of 300 closes beside a poller, and 0 of 300 without. My first guess, the SQL port's blocked `accept`, was wrong. | The channel is closed first: 0 of 300. |
 | A profile showed each node decoding a new catalog twice. | The request that follows an announcement arrived during its decoding, so every node also read the whole catalog from the system group. | It waits for the decoding. |
 
+A run on 458 one-core machines showed a third. Three nodes, with 20% of their time stolen, kept losing their peers at the start, and one was not ready after four minutes; 90% served SQL after 100 s.
+By my reading, hundreds of accepted handshakes shared the core until each passed its dialer's 5 s timeout, and the node still verified the certificates of the closed ones. `HandshakeScheduler` skips those, and runs
+started handshakes before new ones, which it takes newest first. Only the order has a test; the overload was not reproduced.
+
 ## An idle node
 
 Most of an idle node's CPU time is wake-ups and packets, about 0.1 ms each. At 984 simulated nodes with 492 groups:
@@ -70,6 +74,8 @@ Three real nodes on one core each, with two empty groups; one window of 10 s eac
 
 **I had expected the ticks to halve the loop's time, and they hardly changed it.** A wake-up that only ticks is cheap; those with a message are not. The deferred ticks also caused two defects, both fixed: false
 reports of commit stalls, and no sample of the loop's delay during a short burst. Idle polling no longer starts on one core, where no gain was ever measured.
+
+Three minutes after the start of the 458 machines, the median node took 5.1% of its core, 2.3 points of it in the compilers, and the busiest 17%. The targets were 3 and 15%.
 
 Groups without any heartbeat were not built. Their first read would wait a round trip for a lease, a new leader's ceiling would need another rule, and on payday few groups are idle for long.
 

@@ -53,6 +53,8 @@ public final class PeerListener implements AutoCloseable {
   /** Keeps the signatures of handshakes off the loop. */
   private final ExecutorService handshakePool = NettyEventLoop.createPool("peer-connect-", 2);
 
+  private final HandshakeScheduler handshakes = new HandshakeScheduler(handshakePool);
+
   /** Oldest first. Confined to the node loop. */
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
 
@@ -129,7 +131,7 @@ public final class PeerListener implements AutoCloseable {
   }
 
   SslHandler createClientHandler(Channel channel) {
-    return clientTls.newHandler(channel.alloc(), handshakePool);
+    return clientTls.newHandler(channel.alloc(), handshakes::executeStartedTask);
   }
 
   /** Has {@code acceptor} get each connection of a peer after its TLS handshake, on the loop. */
@@ -169,7 +171,8 @@ public final class PeerListener implements AutoCloseable {
               loop.runInLoop(() -> unauthenticatedChannels.remove(channel));
               timeout.cancel();
             });
-    SslHandler tls = serverTls.newHandler(channel.alloc(), handshakePool);
+    SslHandler tls =
+        serverTls.newHandler(channel.alloc(), handshakes.createAcceptorExecutor(channel::isOpen));
     channel.pipeline().addLast(tls, new HandshakeHandler(tls));
   }
 
