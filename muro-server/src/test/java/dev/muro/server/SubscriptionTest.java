@@ -9,6 +9,7 @@ import static dev.muro.server.Subscriptions.waitUntilApplied;
 import static dev.muro.server.Subscriptions.waitUntilStopped;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -87,6 +88,20 @@ class SubscriptionTest extends RoundTripTestBase {
     waitUntilApplied(postgres, muro, "kinds");
     assertEqualTables(postgres, muro, "keyless", "tree");
     dropSubscription("kinds");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replication-differences", message = "changing a GENERATED ALWAYS column")
+  void followsANewValueOfAnIdentityColumn() {
+    createSchema("renumbered", "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)");
+    subscribe("renumbered");
+    try {
+      runSql(postgres, "INSERT INTO t DEFAULT VALUES", "UPDATE t SET id = DEFAULT");
+      waitUntilApplied(postgres, muro, "renumbered");
+      assertEqualTables(postgres, muro, "t");
+    } finally {
+      dropSubscription("renumbered");
+    }
   }
 
   /** Few keys make merged changes meet unique values and foreign keys in every order. */
