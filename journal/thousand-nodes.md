@@ -46,6 +46,8 @@ The simulator's tasks take no time, so it hides races with slow work. Real proce
 A run on 458 one-core machines showed a third. Three nodes, with 20% of their time stolen, kept losing their peers at the start, and one was not ready after four minutes; 90% served SQL after 100 s.
 By my reading, hundreds of accepted handshakes shared the core until each passed its dialer's 5 s timeout, and the node still verified the certificates of the closed ones. `HandshakeScheduler` skips those, and runs
 started handshakes before new ones, which it takes newest first. Only the order has a test; the overload was not reproduced.
+Under load, one site's link saturated, and its nodes lost and regained all peers every 30 s. The limit of the redial backoff grew only with the dialer's own failures, so it was 250 ms towards one overloaded
+peer. It is now at least 4 ms per member, which is untested at that size.
 
 ## An idle node
 

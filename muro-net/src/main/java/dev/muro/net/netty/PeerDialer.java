@@ -35,6 +35,9 @@ final class PeerDialer {
    */
   private static final long REDIAL_DELAY_MILLIS_PER_LINK = 25;
 
+  /** The limit also grows with the member count, since all nodes may redial one overloaded peer. */
+  private static final long REDIAL_DELAY_MILLIS_PER_NODE = 4;
+
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_HANDSHAKES_PER_QUEUE = 16;
   private static final int MAX_HANDSHAKES_PER_SITE = 4;
@@ -157,7 +160,9 @@ final class PeerDialer {
     int failureCount = failureCounts.merge(link, 1, Integer::sum);
     long maxDelayMillis =
         Math.clamp(
-            failureCounts.size() * REDIAL_DELAY_MILLIS_PER_LINK,
+            Math.max(
+                failureCounts.size() * REDIAL_DELAY_MILLIS_PER_LINK,
+                topology.getNodeIds().size() * REDIAL_DELAY_MILLIS_PER_NODE),
             MIN_REDIAL_DELAY_MILLIS,
             MAX_REDIAL_DELAY_MILLIS);
     Backoff backoff =
