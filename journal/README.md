@@ -26,6 +26,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What the fixes after 0c2ac4b6 cost payday](cost-of-fixes.md)
 - [Where the time goes in payday](where-the-time-goes.md)
 - [Payday with the real history](deep-payday.md)
+- [The hot site's CPU time and tail, with slices](teller-cpu-and-tail.md)
 - [Planted protocol bugs](planted-bugs.md)
 - [Checking the promises against real processes](promise-check.md)
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)

@@ -98,7 +98,7 @@ All runs follow a restart, missed nothing, and had every answer right. The first
 | 34c88377 | 339 s | 6.9 GB | 5.4, 1.8, 3.0 | 14, 6.4, 8.3 | 35, 33, 34 |
 
 **The tellers' p99 is worse with slices.** I had blamed the audits' tasks on `r01-2`. In 34c88377 they take under 0.02 cores there, and the p99 is no better.
-That node's sessions take 0.77 cores instead of 0.68, and its node loop 0.62 instead of 0.59, so it has less slack. Which change costs that is not isolated. The worst 10 s are at or just after the ramp, during which two to four leaders move.
+That node's sessions take 0.77 cores instead of 0.68, and its node loop 0.62 instead of 0.59, so it has less slack. [A later profile](teller-cpu-and-tail.md) found a part of that. The worst 10 s are at or just after the ramp, during which two to four leaders move.
 
 | One run each | Result |
 |---|---|

@@ -76,10 +76,17 @@ With three round trips, half of the sessions' time is in socket calls, and 1.5% 
 
 So the target of a p99 under 5 ms is not shown here. `muro check` passed with block readers under a partition, a restart, a pause and a kill.
 
+## Distant reads
+
+A block whose first read was distant paid the round and then the read: 113 ms above the baseline in the median of that `deep` run. It now sends the guard and the read to the distant leader together, and starts the round beside them.
+The guard arrives first, on the same connection. The result counts only if the guard was granted and the round has not ended; otherwise the read is repeated at the round's timestamp, as before.
+
+The round begins one way before the guard arrives, and the release takes one way after it, so a writer still waits for at most one round. A block that goes on pays a distant comparison, and its total is unchanged.
+In virtual time, a read 20 ms away takes under 25 ms, beside a round of 80. It was not timed on a cluster. Of 150 new seeds without faults, none lost a guard, and three had [incomplete rounds](bugs/unproven-snapshot-gets-57p03.md) without a refused block.
+
 ## What is left
 
-- A block whose first read is distant pays the round and then the read: 113 ms above the baseline in the median of that `deep` run. A guard at the distant leader, beside the round, would overlap them.
-- On a starved node, blocks reach the age of 25 ms and take the round, which adds load: 89,000 did at the hot site of `deep`.
+- On a starved node, blocks reach the age of 25 ms and take the round, which adds load: 89,000 did at the hot site of `deep`. That rate is [now bounded](teller-cpu-and-tail.md#changes).
 
 ## Mistakes
 
