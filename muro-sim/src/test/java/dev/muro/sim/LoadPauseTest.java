@@ -1,5 +1,6 @@
 package dev.muro.sim;
 
+import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
@@ -15,6 +16,7 @@ import dev.muro.sim.bank.BankKeys;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -73,6 +75,28 @@ class LoadPauseTest {
 
     long rowBytes = (long) commitCount * LARGE_ROW_COUNT * LARGE_ROW_BYTES;
     assertThat(sentCommitBytes).isBetween(rowBytes, rowBytes * 11 / 10);
+  }
+
+  /** Such as the entries of a global index, which many groups share. */
+  @Test
+  void smallPartsOfWaitingLoadsAreSentOnce() {
+    int commitCount = 6;
+    int rowBytes = 200;
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (int index = 0; index < commitCount; index++) {
+      int firstRow = index * LARGE_ROW_COUNT;
+      KvTransaction transaction = writeRows(HOME_NEIGHBOR, firstRow, LARGE_ROW_COUNT / 2, rowBytes);
+      for (int row = firstRow; row < firstRow + LARGE_ROW_COUNT; row++) {
+        transaction.put(
+            BankKeys.encodeLedgerKey(FAR_ACCOUNT, row), Bytes.wrap(new byte[LARGE_ROW_BYTES]));
+      }
+      commits.add(transaction.commit());
+    }
+
+    commits.forEach(cluster::await);
+
+    long partBytes = (long) commitCount * LARGE_ROW_COUNT / 2 * rowBytes;
+    assertThat(sentCommitBytes).isBetween(partBytes, partBytes * 3 / 2);
   }
 
   @Test

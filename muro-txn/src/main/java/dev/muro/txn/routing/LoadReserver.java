@@ -49,22 +49,25 @@ public final class LoadReserver {
     long nowNanos = node.getMonotonicNanos();
     exemptionEndNanos.values().removeIf(endNanos -> endNanos <= nowNanos);
     List<Request.ReserveLoad> requests = new ArrayList<>();
-    KeyOwnership.partitionCommit(node.getLayout(), new CommitPart(writes, List.of(), List.of()))
-        .forEach(
-            (group, part) -> {
-              long sizeBytes = SortedWrites.computeSizeBytes(part.writes());
-              if (isLarge(part.writes())
-                  && (sizeBytes > MAX_EXEMPT_BYTES || !exemptionEndNanos.containsKey(group))) {
-                requests.add(
-                    new Request.ReserveLoad(
-                        group,
-                        part.writes().getFirst().key(),
-                        transaction.get(),
-                        startTimestamp,
-                        part.writes().size(),
-                        sizeBytes));
-              }
-            });
+    Map<GroupId, CommitPart> parts =
+        KeyOwnership.partitionCommit(
+            node.getLayout(), new CommitPart(writes, List.of(), List.of()));
+    parts.forEach(
+        (group, part) -> {
+          long sizeBytes = SortedWrites.computeSizeBytes(part.writes());
+          // The parts of a global index are small, but all sites send them to the same leaders.
+          if ((isLarge(part.writes()) || LoadThrottle.isLoad(part.writes(), parts.size()))
+              && (sizeBytes > MAX_EXEMPT_BYTES || !exemptionEndNanos.containsKey(group))) {
+            requests.add(
+                new Request.ReserveLoad(
+                    group,
+                    part.writes().getFirst().key(),
+                    transaction.get(),
+                    startTimestamp,
+                    part.writes().size(),
+                    sizeBytes));
+          }
+        });
     return requests;
   }
 

@@ -67,10 +67,12 @@ public final class LoadThrottle {
 
   /** Returns whether {@code request} is one group's part of a large commit. */
   public static boolean isLoad(Request.Commit request) {
-    List<Write> writes = request.part().writes();
+    return isLoad(request.part().writes(), request.participants().size());
+  }
+
+  static boolean isLoad(List<Write> writes, int participantCount) {
     // Only the writes of a large transaction are packed, however many groups share them.
-    int groupCount =
-        writes instanceof PackedWrites ? Math.max(1, request.participants().size()) : 1;
+    int groupCount = writes instanceof PackedWrites ? Math.max(1, participantCount) : 1;
     return (long) writes.size() * groupCount > MAX_SMALL_WRITE_COUNT;
   }
 
