@@ -58,6 +58,7 @@ Payday then moved nothing in the simulator, against 27 to 34 moves before.
 |---|---|
 | On 41 sites, an operator had to move three followers that throttled their regions. | Leaders report a follower that is a report behind the other. If its node is saturated, the copy moves once the load has waited twice as long as the copy takes. A node gives up one copy at a time. |
 | On 72 machines, the first group's only move was a copy that never caught up, so it was not split. Its nodes also held the catalog, which lost its leader. | No copy precedes the first split. The first group leaves the system group's nodes while it is empty. |
+| On 458 machines, all copies of the global indexes were in three sites, whose links saturated. Two indexes had only four groups. | Large sites have idle nodes for every part, so the nearest sites got them all. Parts now go to the sites that lead the fewest. A part that spans eight of the even cuts is cut again; I assume that a cut for size had come first. Tested only in virtual time. |
 | 45 groups of dropped tables gathered on three nodes during the next load. | They merge in pairs, and not during a load. |
 
 ## What 96 real machines showed

@@ -272,11 +272,26 @@ final class BulkLoadPlanner {
     scatteredCuts.forEach(
         (family, cuts) -> {
           List<Span> spans = SpanSets.normalize(Families.toSpans(family, Bytes.EMPTY, null));
-          if (SpanSets.subtract(spans, SpanSets.intersect(loadedFamilySpans, group.spans()))
-              .isEmpty()) {
-            parts.addAll(cuts.listParts(family, group));
+          List<Span> loadedSpans =
+              SpanSets.intersect(spans, SpanSets.intersect(loadedFamilySpans, group.spans()));
+          List<List<Span>> familyParts =
+              loadedSpans.isEmpty()
+                  ? List.of()
+                  : cuts.listParts(family, group).stream().filter(part -> !part.isEmpty()).toList();
+          // A cut for size may have come first. Noise lets a part of this cut span only a few
+          // others.
+          if (loadedSpans.equals(spans)
+              || (familyParts.size() >= SUFFICIENT_PART_COUNT
+                  && group.sizeBytes() <= MAX_MOVED_BYTES)) {
+            parts.addAll(familyParts);
           }
         });
+    if (parts.size() > 1
+        && SpanSets.normalize(parts.stream().flatMap(List::stream).toList())
+            .equals(group.spans())) {
+      round.histories.getHistory(group).allowSpreading();
+      return parts.subList(1, parts.size());
+    }
     return parts.size() > 1 ? parts : List.of();
   }
 

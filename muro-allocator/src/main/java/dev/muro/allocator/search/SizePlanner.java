@@ -52,6 +52,9 @@ final class SizePlanner {
   private final Map<NodeId, Integer> copyCounts = new HashMap<>();
   private final Map<NodeId, Integer> ledGroupCounts = new HashMap<>();
 
+  /** By the site of their leaders: the loaded groups that have no site of their own. */
+  private final Map<SiteId, Integer> spreadGroupCounts = new HashMap<>();
+
   SizePlanner(RoundContext round, Workload workload) {
     this.round = round;
     this.limits = new SizeLimits(round);
@@ -96,6 +99,10 @@ final class SizePlanner {
         .cluster
         .groups()
         .forEach(group -> addCopies(round.cluster.getPlannedAssignment(group), 1));
+    round.cluster.groups().stream()
+        .filter(group -> round.histories.getHistory(group).maySpread())
+        .map(group -> round.topology.getSiteOf(round.cluster.getPlannedAssignment(group).leader()))
+        .forEach(site -> spreadGroupCounts.merge(site, 1, Integer::sum));
   }
 
   /**
@@ -220,7 +227,8 @@ final class SizePlanner {
             .flatMap(site -> round.cluster.listServingNodes(site).stream())
             .filter(node -> round.disks.hasFreeSpace(node, group.sizeBytes()))
             .min(
-                Comparator.comparingDouble((NodeId node) -> computeLeaderLoad(node, 1))
+                Comparator.comparingInt(this::countSpreadGroupsOfLargeSite)
+                    .thenComparingDouble(node -> computeLeaderLoad(node, 1))
                     .thenComparingInt(
                         node ->
                             favorsLoader
@@ -228,7 +236,8 @@ final class SizePlanner {
                                 ? 0
                                 : countOtherCopies(node, group)))
             .orElse(leader);
-    if (computeLeaderLoad(target, 1) >= computeLeaderLoad(leader, 0)) {
+    if (computeLeaderLoad(target, 1) >= computeLeaderLoad(leader, 0)
+        && countSpreadGroupsOfLargeSite(target) + 1 >= countSpreadGroupsOfLargeSite(leader)) {
       return;
     }
     Assignment assignment =
@@ -248,7 +257,21 @@ final class SizePlanner {
       addCopies(assignment, 1);
       ledGroupCounts.merge(leader, -1, Integer::sum);
       ledGroupCounts.merge(target, 1, Integer::sum);
+      spreadGroupCounts.merge(leaderSite, -1, Integer::sum);
+      spreadGroupCounts.merge(round.topology.getSiteOf(target), 1, Integer::sum);
     }
+  }
+
+  /**
+   * A site of many nodes has idle ones for all parts, but every loader would then send through its
+   * link. Returns 0 for a site of few nodes, and for a single loader.
+   */
+  private int countSpreadGroupsOfLargeSite(NodeId node) {
+    SiteId site = round.topology.getSiteOf(node);
+    return !favorsLoader
+            && round.topology.getNodesOf(site).size() > PlacementCosts.READING_NODE_COUNT
+        ? spreadGroupCounts.getOrDefault(site, 0)
+        : 0;
   }
 
   /**

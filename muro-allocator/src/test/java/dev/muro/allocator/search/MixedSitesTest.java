@@ -7,8 +7,11 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.types.KeyCodec;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,30 @@ class MixedSitesTest extends SyntheticClusterTestBase {
     assertThat(listRegionVoters()).allMatch(this::isLarge);
     assertThat(peakMoves).noneMatch(move -> move.copiedBytes() > 1_000_000);
     assertThat(cluster.getOwner(Bytes.EMPTY).assignment().leader()).matches(this::isLarge);
+  }
+
+  @ParameterizedTest(name = "already halved: {0}")
+  @ValueSource(booleans = {false, true})
+  void globalIndexIsSpreadOverAllSites(boolean isHalved) {
+    createCluster();
+    enlargeNodes(3);
+    if (isHalved) {
+      cluster.splitOff(
+          Families.toSpans(SyntheticBank.FAMILIES.getLast(), KeyCodec.encode(500_000L), null));
+    }
+
+    runLoad(10_000_000);
+
+    Map<SiteId, Long> leaderCounts =
+        cluster.getGroups().stream()
+            .filter(group -> group.bytesByKeySpace().containsKey(SyntheticBank.ACCOUNT_INDEX))
+            .collect(
+                Collectors.groupingBy(
+                    group -> cluster.topology.getSiteOf(group.assignment().leader()),
+                    Collectors.counting()));
+    assertThat(leaderCounts).hasSizeGreaterThanOrEqualTo(Math.min(MIXED_SITE_COUNT, 24));
+    assertThat(leaderCounts.values()).allMatch(count -> count <= 4);
+    assertThat(leaderCounts.values().stream().mapToLong(Long::longValue).sum()).isBetween(18L, 34L);
   }
 
   @Test
