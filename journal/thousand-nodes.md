@@ -43,11 +43,22 @@ The simulator's tasks take no time, so it hides races with slow work. Real proce
 | 2 of 72 nodes on separate machines exited at `cluster init` with "Address already in use". | A waiting node closes its HTTP port and binds it again. Netty's loop can end without closing its channels if it is serving a request: 66 of 300 closes beside a poller, and 0 of 300 without. My first guess, the SQL port's blocked `accept`, was wrong. | The channel is closed first: 0 of 300. |
 | A profile showed each node decoding a new catalog twice. | The request that follows an announcement arrived during its decoding, so every node also read the whole catalog from the system group. | It waits for the decoding. |
 
-A run on 458 one-core machines showed a third. Three nodes, with 20% of their time stolen, kept losing their peers at the start, and one was not ready after four minutes; 90% served SQL after 100 s.
-By my reading, hundreds of accepted handshakes shared the core until each passed its dialer's 5 s timeout, and the node still verified the certificates of the closed ones. `HandshakeScheduler` skips those, and runs
-started handshakes before new ones, which it takes newest first. Only the order has a test; the overload was not reproduced.
-Under load, one site's link saturated, and its nodes lost and regained all peers every 30 s. The limit of the redial backoff grew only with the dialer's own failures, so it was 250 ms towards one overloaded
-peer. It is now at least 4 ms per member, which is untested at that size.
+## Redial storms, still open
+
+On 458 one-core machines, 90% served SQL after 100 s. Three nodes, with 20% of their time stolen, kept losing their peers, and one was not ready after four minutes.
+Later one site's link saturated, and its nodes lost and redialed all peers every 10 to 30 s, also after the load had stopped.
+
+I reproduced a like collapse with one `PeerListener` on a core that it shared with spinning threads, and 457 dialers with the 5 s timeout. Handshakes completed, one run each:
+
+| Variant | Spinning threads | Before | With the variant |
+|---|---|---|---|
+| Order the pool's tasks: started handshakes first, then the newest | 12; 40 | All in 12 s; 13 in 40 s | All in 12 s; 2 in 40 s |
+| At most 16 running handshakes, newest first | 18; 26 | All in 21 s; 96 in 37 s | All in 23 s; 14 in 38 s |
+| Redial after 0.9 to 1.8 s instead of 250 ms | 26 | 96 in 37 s | 216 in 35 s, all in 40 s |
+| Redial after 10 to 20 s | 26 | 96 in 37 s | All in 27 s, with a third of the dials |
+
+**Limits at the acceptor did not help**, so both were dropped. Probably accepting and closing alone fill the starved loop; I took no profile. The limit of the redial backoff grew only with the dialer's own failures,
+and is now also at least 4 ms per member, as in the third row. Next, use the fourth row's delay only after a handshake's timeout, and measure how it delays the return of a paused node. A saturated link was not reproduced.
 
 ## An idle node
 

@@ -53,8 +53,6 @@ public final class PeerListener implements AutoCloseable {
   /** Keeps the signatures of handshakes off the loop. */
   private final ExecutorService handshakePool = NettyEventLoop.createPool("peer-connect-", 2);
 
-  private final HandshakeScheduler handshakes = new HandshakeScheduler(handshakePool);
-
   /** Oldest first. Confined to the node loop. */
   private final SequencedSet<Channel> unauthenticatedChannels = new LinkedHashSet<>();
 
@@ -131,7 +129,7 @@ public final class PeerListener implements AutoCloseable {
   }
 
   SslHandler createClientHandler(Channel channel) {
-    return clientTls.newHandler(channel.alloc(), handshakes::executeStartedTask);
+    return clientTls.newHandler(channel.alloc(), handshakePool);
   }
 
   /** Has {@code acceptor} get each connection of a peer after its TLS handshake, on the loop. */
@@ -171,8 +169,7 @@ public final class PeerListener implements AutoCloseable {
               loop.runInLoop(() -> unauthenticatedChannels.remove(channel));
               timeout.cancel();
             });
-    SslHandler tls =
-        serverTls.newHandler(channel.alloc(), handshakes.createAcceptorExecutor(channel::isOpen));
+    SslHandler tls = serverTls.newHandler(channel.alloc(), handshakePool);
     channel.pipeline().addLast(tls, new HandshakeHandler(tls));
   }
 
