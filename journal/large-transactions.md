@@ -108,3 +108,23 @@ garbage collection. Larger replayable batches would save the reads and the reser
 
 The employer's update is slow because each later statement confirms all reservations again. After eight such confirmations a transaction therefore locks the rows that it
 reserved in bulk. Its reads and conditions are still sent again after each delta. Asking only whether the lock holder is unchanged would end both costs.
+
+## Replayable batches of 16 MiB
+
+A session now reads up to 16 MiB before it runs a batch, while all sessions together hold under an eighth of their memory. The payroll's 6 MB then arrive whole, so it defers its checks and reserves nothing.
+That also removed its confirmations, so cheaper ones were not built.
+
+On an idle leader with two shared cores and 330,000 accounts, the benchmark's payroll took 8.8 s cold, and then 4.7 to 6.0 s in nine runs. Its shape had taken 16 s above, on another cluster.
+
+**At the peak of `deep` it took 42 and 17 s** (3f6d56db6, one run, while a full test run shared all cores). Nothing was missed and every answer was right, but the hot site's reads had a p99 of 2.3 s.
+That is the first run at the peak; the 18 to 26 s above were at a tenth of it. `UPDATE ... FROM` of 50,000 balances on three small nodes took 4.2 s on those cores, and the slowest update of an unpaid account 225 ms.
+
+| Per payroll, at the leader and gateway | CPU s | Largest parts |
+|---|---|---|
+| Garbage collection | 2.5 | About 1.7 GB are allocated, and 50 to 75 MB of small objects survive each cycle. |
+| Node loop | 1.7 | Locks and checks 0.6, applying 0.5, evaluating deltas 0.2 |
+| Session | 1.4 | The write buffer's trees and its spill 0.8 |
+| Reading the spill; flushes and compaction | 0.5; 0.8 | |
+
+**The target of 2 s is out of this design's reach at the peak.** The payroll is 250,000 writes and 150,000 conditions, which cost the node loop 1.7 s, and the tellers leave it 40% of a core. That bounds it at about 4 s before the gateway's share.
+Packed runs in memory in place of the trees and the spill would save about half of the CPU time, but none of the loop's.

@@ -16,3 +16,25 @@ The soft limit then descends for a minute, and ZGC returns a page only after 120
 | A smaller heap | Not built. Collections already [fall behind in an overload](session-overload.md). |
 | Force a collection and return pages sooner | Not built. It shortens the recovery, but not the collapse. |
 | **The heap above its lowest soft limit, and any other growth for two minutes, come from the page cache** | Chosen, up to a quarter of the heap's size: 3,620 of 4,096 MiB in all. |
+
+A virtual machine of 3,983 MiB turned out to have only 500 MiB left beside an empty node. So the spans also yield at once when the machine has under 320 MiB available. A container's limit is not read.
+
+## Reproduction
+
+`outage` on `deep`, paused for 40 s. A Java agent allocated a direct buffer that stood for the other regions' hints: 440 MiB before, and 180 after. These are one run each, on a machine with a load average of 50.
+**The first shared the standby's cores with another cluster and a build**, so the misses don't isolate the gain. The limits do not depend on that. Every answer was right.
+
+| | Before: f4d2e88d | After: 25f92096 |
+|---|---|---|
+| The standby's limits, MiB | 327 from the start to the end | 690 to 790 in the warm-up, then 900 to 940 throughout the outage |
+| Its largest resident set | 3,437 | 3,586 |
+| It answered, per second | 7,500 to 15,000 for the whole outage | 30,000 while it drained the backlog, and had home latency after 25 s |
+| Missed | 30% | 1.2%, all in the first 15 s |
+
+The first run showed a second defect. The heap starts whole, so every start began with four minutes at the minimum, without any backlog.
+In the second, the hot site already had a read p99 of 0.3 s before the fault, and the standby's node loop stalled for 1 s after its election. The target of 0.01% needs a quiet machine to be judged.
+
+## One cache in place of two
+
+Not built. The table of recent results has 13% of the heap's size, 213 MiB, and already gives seven eighths of that to the spans when they are short: in the run above, each node's limit rose by 120 to 250 MiB one minute into the run, which is that rule's period.
+One cache could therefore free at most the remaining 27 MiB, against 256 from the hints and about 350 from the rule above. It would still delete code, but changes the mirrors' protocol.

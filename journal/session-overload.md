@@ -55,11 +55,53 @@ The ranges are those of the four whole windows of 5 s.
 That is 56 to 65% of the capacity, which was measured on 1,229 connections. c18afc5e was not run beside them, so no gain in throughput is shown. In the last 5 s window of the overload, which includes its end, only 15,000 to 16,000/s were served.
 On a shared machine, `/health` took 1 to 620 ms during overloads.
 
+## Where the backlog waits
+
+`muro bench` could not offer 84,000/s from three shared cores: the nodes were half idle. So the following runs on `deep` used an open-loop client in C, with home traffic only and no audits.
+It offered each hot node 50,000/s for 20 s on 5,000 connections, and dropped requests that got no connection within 50 ms. Each row is one run on a shared machine, and the ranges are those of its windows of 5 s. Every balance was right.
+With 1,200 connections, the first build answered 32,000 to 33,000/s a minute earlier, while it was still loading caches. So the capacity is not known well enough for a percentage.
+
+| Build, cumulative | Served/s | A read's p99 from its send, ms | A transfer's median at the leader's node, ms | Waiting in the leader's node queue | Its session loop's allocation stalls |
+|---|---|---|---|---|---|
+| f15754dd1 | 36,000 to 45,000 | 390 to 660 | 390 to 560 | 2,900 to 3,800 | 1.6 s |
+| Arrivals yield to a backlog of running transactions, and the node loop stays real-time | 39,000 to 46,000 | 21 to 360 | 82 to 280 | 0 | 1.2 s |
+| The young collector has ordinary priority (250a21d20) | 43,000 to 47,000 | 25 to 250 | 120 to 200 | 0 to 1,500 | 1.5 s |
+| Not kept: while a loop sheds, it is not real-time, and the young collector is pinned to its core | 18,000 to 27,000 | 15 to 1,300; mostly under 65 | 45 to 69 | 0 | 0.25 s at most, in two runs |
+
+The second row's two changes were not timed separately. The third row's build also had a larger budget for cache loads, which was not kept, and lacked the [rule for cold code](warm-nodes.md#cold-code-under-real-time-loops).
+
+The last row shortened young cycles to 0.2 to 0.5 s. But the session loop then shared its core with everything else, and once went on shedding at 4,000 requests a second. A full test run used the same cores in both of its runs,
+so it deserves a quiet machine. Between those runs, 1,200 connections got 42,000 answers a second.
+
+- **The backlog had moved to the wrong queue.** Arrivals got as much time as running transactions, and parsing a request is cheaper than running it. So thousands waited for a permit, each on a virtual thread, and every read was parked and woken.
+  I had planned to make that queue shed sooner. It needed no change.
+- **The admission limit fell to 430 although the node loop used 0.43 cores.** Both loops lost their real-time priority when one was saturated, and the node loop then waited for its core.
+- **I had guessed that cycles wait for handshakes** with idle-priority threads. The slowest of the overload took 170 ms, and cycles of 1 to 2 s were spent in marking and relocating. They need 0.15 to 0.3 s of CPU time.
+
+## Slow statements and priorities
+
+2,500 sessions ran statements of 1 to 3 ms on one node. 20 had the priority `high`, 2,000 `normal` and 480 `low`. My first guess, the pool's single queue, was one of five causes, and fixing it alone changed nothing.
+
+| Cause | Change |
+|---|---|
+| The pool queued open transactions behind all arrivals, and started a thread for each overdue one. | It serves high priority, open transactions and arrivals in that order. |
+| The loop ran all queued tasks before a poll, and arrivals for as long again. | It polls after 4 ms of each queue, and high priority has a queue of its own. |
+| Refusals began at the lowest priority. Once `high` had shed, its overdue requests were neither started nor refused. | The oldest is refused first, and an overdue request starts before a lower priority's. |
+| A carrier that the watchdog replaced never polled. This is from reading the code. | A carrier polls first. |
+| Each value of 256 KiB took the heap guard's lock. A thread dump showed 2,499 sessions waiting for it, behind newcomers. | Only a forced collection makes them wait, and its end wakes all. |
+
+These are the second 15 s of one run each, with 3,000 hashes per statement, on two shared cores:
+
+| Build | `high`: transactions; median and p99 | `normal`: served per session; median | `low` |
+|---|---|---|---|
+| 25f92096 | 344; 0.10 and 5.6 s | 2.4; 2.9 s | 6.3; 0.94 s |
+| 3f6d56db6 | 1,220; 0.02 and 0.49 s | 3.2; 0.35 s | 1.4; 6.3 s |
+
+In the first 15 s, with cold code, the p99 of `high` was 15 and 3.8 s.
+
 ## What remains
 
-- **The collector falls behind.** With both cores full, young cycles take 1 to 3 s instead of 0.2 s, the heap fills, and the loops stall in allocations. The watchdog then replaces the stalled carrier.
-  I guessed that the collector lacked priority, and acb673b9 gave it ordinary priority above 60% of the heap. The table shows no clear gain and a later recovery, so it was reverted.
-  Next, measure what a request allocates, and whether a cycle waits for handshakes with idle-priority threads.
-- **The node's own queue is full too,** with 230 requests waiting on average at the leader. It still sheds only after 1 s, and then after 100 ms. One detector for both queues was not tried.
-- **Slow statements escape the priorities.** A session that computes for long runs on a pool, which now has an `ArrivalQueue` too (f39ddb78). With 2,500 sessions and statements of 1 ms, `low` still got 5.8 transactions a session against 7.3,
-  and `high` had a p99 of 5.6 s, in one run. The cause is not known. Their later steps pass the pool in order of arrival, and the pool starts a thread for each overdue task.
+- **Allocations still stall,** for 30 to 200 ms about every other second, and decide the p99. The young collector gets only what the real-time loops leave, 0.1 to 0.25 cores.
+- **A refusal takes 1 to 2 s,** by [design](#the-limit-both-cannot-be-had).
+- `muro bench overload`, with audits and remote traffic, has not run on these changes with a client that keeps up.
+- The loop and the pool have separate queues, so `low` in one can pass `normal` in the other. Statements with large values still wait for each forced collection, and can miss several.

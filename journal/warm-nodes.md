@@ -31,7 +31,7 @@ In the second run, the standby's neighbor had 36 misses in 600,000 reads of its 
 
 **On 41 sites, 9e4a611e missed 255,000 operations, or 6% of the run.** The election took 1 s, and the standby answered 22,000 to 25,000/s for 10 s. Then the backlog grew the heap of its mirror's node,
 whose limit for resident spans fell from 681 to 327 MiB, beside 473 MiB of hints. It stayed at 9,000 to 18,000/s. The clients returned 15 s after the site.
-So the results on `deep` do not carry over. The next steps are smaller [hints](#hints), and a minimum for the spans that a backlog cannot take.
+So the results on `deep` do not carry over. [Packed hints](packed-hints.md) and [a limit that ignores backlogs](memory-under-a-backlog.md) followed, and have not run in an outage on 41 sites.
 
 ## The return
 
@@ -82,23 +82,38 @@ The compilers take 30 to 35 s of CPU time, the scratch cluster and its clients a
 
 In the first case, the lost node held the site's read lease of `products`. A tenth of the reads therefore left the site, and later went to the cold node, which probably explains both periods. Nothing moves that lease yet.
 
-## Hints
+## A restart at the peak
 
-Hints for other regions were to name only the group. That was not built: a cross-region transfer needs the remote account's whole key at its gateway, so it would take another wide-area round trip.
-For 30 million accounts, these would save memory without that cost (computed):
+One run of `restart` on `deep`, with 250a21d20 and the [pinned collector](session-overload.md#where-the-backlog-waits) that was not kept, on a shared machine. **It missed 81,500 of 5.2 million operations, or 1.6%,** where 15b164a7 had never recovered.
+The 300 s ended while the hot site was still restarting. I stopped the cluster too early, so **the run's answers were not checked**.
 
-| Change | Saves of about 500 MB |
-|---|---|
-| The hint of an IBAN is the account number | 115 MB |
-| A retrieval structure with 6 bits of fingerprint, in place of buckets with 16 | 110 MB |
+| Step | Until warm | Result |
+|---|---|---|
+| `hq-1`, the standby | 92 s: 6 to serve, 46 to compile, 44 for its log and caches | Nothing missed. The hot site stalled for about 3 s at the stop, and drained that in 25 s. Its leader logged no stall, and the cause is not known. |
+| `hq-2`, the head office's leader | 55 s | It handed its groups to the hot site. About 55 operations a second timed out from the 25th second on. They were probably the head office's reads, whose few connections then each waited for a wide-area trip. |
+| Both nodes of `r01` | | 80,000 missed in 20 s, while the standby answered 14,000 to 18,000/s. It then drained the backlog in 20 s. |
 
-Both change a stored format. [The full bank](#the-full-bank) needs that memory in a failover.
+The hot site stopped in the second in which `hq-2` became warm. A pause until the standby has its own leaders back is the next thing to try.
+
+## Cold code under real-time loops
+
+After a warm-up of only 10 s, a leader used both cores for 4,000 operations a second at its site, and stayed saturated for 45 s, in two of three runs. Its loops took 1.4 to 1.6 cores, which was within their real-time budget.
+So the optimizing compiler got 0.1 cores, and the caches loaded 4 to 9 MB a second. I first blamed the budget for cache loads; raising it from 0.2 to 0.35 cores changed nothing.
+
+The loops now lose the priority above half of the cores while a compiler with under 20 s of work starves. That rule has a unit test, but **its gain is not measured**.
+For the same reason the warm-up was not shortened to 30 s.
+
+## Cold successors
+
+A cold node refuses sessions, so a lost site's clients go to the next one. A leader now names the nearest warm voter as its successor, also for a graceful stop, and sends its weights to both. A cold voter campaigns last.
+A suspect node stays the successor: one stall of 150 ms makes it so, and the other site has neither its caches nor its clients. This is tested only in the simulator.
 
 ## What remains
 
-- `restart` at the real peak, and an election under load in the warm-up.
+- Quiet runs of `outage` and `restart`, and an election under load in the warm-up.
+- The loss of one of the hot site's nodes has not run again since the table [above](#other-faults), nor have faults during the burst or a move, or retry storms.
 - With a slow disk at the standby, only a replacement of its replica would keep a site's loss cheap. With three sites, there is no target for one.
-- An election and a graceful stop choose the nearest voter, even if it is cold. So does a read lease.
+- A read lease stays at a cold or lost node.
 - A quiet region's leader that leaves in a restart returns only through the allocator, which may prefer the hot site.
-- The cache of recent results and the resident spans are still two caches. Mirrors exchange the former's scans, so one cache changes the protocol.
+- The cache of recent results and the resident spans [remain two caches](memory-under-a-backlog.md#one-cache-in-place-of-two).
 - A history without slices still has the slow misses of the first run.
