@@ -20,7 +20,7 @@ The figures come from those runs, before the changes. The changes are tested in 
 Once sliced and cut by hand, the history with documents loaded 24,000 rows/s per site. That is 69 MB/s, or 55% of the links, with all cores saturated.
 
 **With those changes, the load of `full` on 458 nodes collapsed at the accounts.** Nothing was committed for two minutes, while 95 MB/s were sent. The copies of all global indexes lay on three sites,
-and a commit's parts there were each too small to ask for a reservation. Every part of a load now asks. In simulation, such parts were sent 2.2 times before, and under 1.5 times now. That was not run at size either.
+and a commit's parts there were each too small to ask for a reservation. Every part of a load now asks (b965b9ab4). In simulation, such parts were sent 2.2 times before, and under 1.5 times now. That was not run at size either.
 
 ## Rejected
 

@@ -118,9 +118,11 @@ A moved row costs eleven times its sealed size until its copy is sealed and its 
 
 A second run with that rule cut one to three months in 25 to 65 s each. I stopped it after ten cuts and 9 minutes, with about a third of the months left; the benchmark's checks, audits included, passed in that state.
 During the first cut, tellers at 3,000 operations/s missed nothing, with a p99 of 5.5 ms for reads and 29 ms for transfers. **The target of a tenth more disk was missed:** the store of 312 MB reached 489 MB while the old slice was
-first sealed, and up to 363 MB during the cuts. Compactions probably weigh more in a store this small, but no larger one was converted.
+first sealed, and up to 363 MB during the cuts. With b965b9ab4 and 15 million postings, sampled every 2 s on two cores of a shared machine, a store of 919 MB peaked at 1,092 MB, or 1.19 times.
+That excess of 173 MB is about the same. The store fell to 199 MB, and reached 532 MB during the first cut, after which I stopped.
 
-With the default layout, 0 of 38 inserts timed out while a `DELETE` removed the oldest month of 3 million postings.
+With the default layout, 0 of 38 inserts timed out while a `DELETE` removed the oldest month of 3 million postings, and 0 of 33 with b965b9ab4.
+On one idle node with 24.4 million postings, `drop_slices` of a month took 479 ms after a restart, and that of the next 57 ms.
 
 ## Not done
 
