@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from samples import CPU_STATES, TICKS_PER_SECOND, HostSample, format_quantiles, read_samples
 
 COUNTER_NAME = re.compile(r"_(sum|count|total)\b")
-DOWNLOAD_THREAD_COUNT = 32
+DOWNLOAD_THREAD_COUNT = 128
 IDLE_POLLING_THREAD = "idle-poll"
 
 
