@@ -6,6 +6,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Payday on `small` against earlier releases](release-comparisons.md)
 - [The bank on 250 machines](250-machines.md)
+- [The bank on 500 machines](500-machines.md)
+- [A site's real share of the bank](a-sites-real-share.md)
 - [The benchmark's own tools at 82 nodes](benchmark-at-scale.md)
 - [Checking every answer of the benchmark](benchmark-checks.md)
 - [Separating the benchmark's delays from the database's](benchmark-instrument.md)
