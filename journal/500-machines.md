@@ -73,7 +73,7 @@ By the warm-up, the allocator had made over 1,000 moves to spread followers, yet
 | A silent gateway costs its clients their timeout. | Each of the nine sites missed 208 to 243 operations within one 5 s window, and then at most three. The generator leaves a node after 6 s. The hot site's 2,334 misses came 30 s later, from its backlog. | The groups' failover is not the cause, as far as the other 31 sites show: they missed three operations after the loss. |
 | One machine with steal limits the hot site. | In the first payday, `r02-2` had 6% idle time, and the other large nodes 19 to 55%. `show_headroom()` gave 39,600/s at even load, and 11,000/s at the peak. | Open |
 
-The lost nodes were paused, not destroyed, and stayed so through the final check. No rebuild had begun when the moves were read, about two minutes later.
+The lost nodes were paused, not destroyed, and stayed so through the final check. No rebuild had begun when the moves were read, under two minutes later, so none was measured.
 
 ## Mistakes
 
