@@ -6,7 +6,7 @@ With [sliced histories](deep-payday.md#with-slices-by-default), the hot leader's
 
 ## Result
 
-**The sessions are about a tenth cheaper, but no gain of the p99 is shown, and mixed forms still fall behind.** Two of three runs met both targets, against one of three before. The spread between runs exceeds the difference between the builds.
+**The sessions are about 8% cheaper, but no gain of the p99 is shown, and mixed forms still fall behind.** Two of three runs met both targets, against one of three before. The spread between runs exceeds the difference between the builds.
 
 f4d2e88d and 7de3299e8 ran alternately on a quiet AMD EPYC machine of 32 cores, with `bin/compare-builds`, on one load of seed 26091. 7de3299e8 has the changes below, and others of that day.
 Every answer was right. Latencies are the hot site's p99 at the peak, in ms above the baseline. No operation of these six runs was missed.
@@ -16,7 +16,7 @@ Every answer was right. Latencies are the hot site's p99 at the peak, in ms abov
 | f4d2e88d | 1.0, 2.1, 5.7 | 6.4, 17, 11 | 11, 34, 21 | 3.5, 5.9, 8.6 | 6.0, 13, 12 | 0.72, 0.73, 0.82 | 0.62, 0.62, 0.64 |
 | 7de3299e8 | 1.0, 5.3, 0.75 | 7.8, 20, 5.7 | 11, 33, 9.4 | 3.7, 9.8, 2.9 | 6.8, 14, 5.7 | 0.69, 0.76, 0.65 | 0.62, 0.67, 0.59 |
 
-The read p99 follows the sessions' load, whichever build it is: about 1 ms up to 0.72 cores, 2 ms at 0.73, and over 5 ms from 0.76. The machine's speed varied, since one build's loops differed by 14 to 17% between runs.
+The read p99 follows the sessions' load, whichever build it is: about 1 ms up to 0.72 cores, 2 ms at 0.73, and over 5 ms from 0.76. The machine's speed varied, since one build's sessions differed by 14 to 17% between runs.
 
 | One run each of 7de3299e8 | Result |
 |---|---|
@@ -25,6 +25,18 @@ The read p99 follows the sessions' load, whichever build it is: about 1 ms up to
 | Files evicted every 5 s, and 2,800-byte postings, together | Nothing missed, but the p99 was 665 ms for reads and 1.5 s for transfers. The leader's cores were full, and the hypervisor took up to 9%. |
 
 On a shared machine, where the generator lagged too much for latencies, each of those two alone missed nothing. With eviction the leader took 1.45 cores. With documents it took 1.91, of which 0.19 were compaction and 0.11 the collector. `burst` was not run.
+
+## Against PostgreSQL
+
+**Muro served 1.5 times as many operations per core, where the target is 2.** Each system ran once, alone on two cores of the shared Xeon, with one copy and fsync. `muro bench steady` sent 5,000 operations/s on 64 connections,
+to 100,000 accounts with 67 postings each. PostgreSQL was serializable, with 2 GB of buffers and after `VACUUM ANALYZE`. Neither missed an operation, and every answer was right. The p99 is that of each 5 s.
+
+| | CPU per operation | Home read: median; p99, ms | Home transfer: median; p99, ms |
+|---|---|---|---|
+| PostgreSQL 18.6 | 163 µs | 0.5 to 0.6; 3.7 to 4.2 | 1.6 to 2.0; 6.5 to 189 |
+| 7de3299e8, after 100 s of warm-up | 109 µs | 0.5; 1.3 to 2.3 | 1.1 to 1.2; 2.7 to 6.1 |
+
+Neither was saturated, so wake-ups weigh heavily in both. `muro compare` on three sites was run too, but on four cores that another cluster also used, so its latencies mean nothing. It reports no CPU time for PostgreSQL's tellers.
 
 ## Where the time goes
 
@@ -47,11 +59,11 @@ Blank cells are under 0.02. These are percent of each loop's samples in f4d2e88d
 | The leader's checks, locks and appends | | 25 | |
 | Applying rows to the store and the caches | | 13 | 21 |
 
-Below that the profile is flat: no compiled method has 2.5%. Interface calls that the compiler could not bind take 4% of the sessions and 5% of the node loop.
+Below that the profile is flat: in 01aceca43, no compiled method has 2.5%. Interface calls that the compiler could not bind take 4% of the sessions and 5% of the node loop.
 
 ## Why the slowest are slowest
 
-`perf` sampled the hot site's four cores at 3 kHz for 47 s, from the end of the ramp, on that shared machine. A period in which a loop never slept counted as a stall.
+`perf` sampled the hot site's four cores in 01aceca43 at 3 kHz for 47 s, from the end of the ramp, on that shared machine. A period in which a loop never slept counted as a stall.
 
 | Cause | Evidence |
 |---|---|
@@ -64,7 +76,7 @@ No stall near a second occurred; the longest busy period was 132 ms. The session
 
 ## Changes
 
-Shares are from profiles of f4d2e88d on the shared machine. No change was timed by itself.
+Shares are from profiles of f4d2e88d or 01aceca43 on the shared machine. No change was timed by itself.
 
 | Change | What it removes |
 |---|---|
