@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Where the time goes with 2 billion postings](two-billion-postings.md)
 - [The second run with 2 billion postings](second-run-with-2-billion-postings.md)
 - [Clients' records during the redesign of reads, writes and slices](records-before-0.7.0.md)
+- [Clients' records with logical replication](records-with-replication.md)
 - [Measurements before 0.6.0](measurements-before-0.6.0.md)
 - [TPC-C on one node](tpcc.md)
 - [Leads that nobody has run](untested-leads.md)
