@@ -95,12 +95,16 @@ The 300 s ended while the hot site was still restarting. I stopped the cluster t
 
 The hot site stopped in the second in which `hq-2` became warm. A pause until the standby has its own leaders back is the next thing to try.
 
+**A client that does not ask `/ready` still collapses.** On three sites of one node, an upgrade of 3f6d56db6 at 13,700 operations a second missed 25% of 170 s, in one run with every answer right.
+Nothing was missed until the hot node had restarted. That client returns as soon as one probe connection works, and the cold node then accepts 16 sessions. That probably explains the next 40 s, with 660 to 11,000 reads a second and no transfer.
+The 30 s after them, in which the third node restarted, were no better. The nodes' logs were not kept. Admitting only superusers while cold would fail such a probe, unless it is a superuser's too, as here.
+
 ## Cold code under real-time loops
 
-After a warm-up of only 10 s, a leader used both cores for 4,000 operations a second at its site, and stayed saturated for 45 s, in two of three runs. Its loops took 1.4 to 1.6 cores, which was within their real-time budget.
+After a warm-up of only 10 s, a leader used both cores for 4,000 operations a second at its site, and stayed saturated for 45 s, in two of three runs. Those two had the real-time node loop of [an overload](session-overload.md#where-the-backlog-waits), which may have contributed. Its loops took 1.4 to 1.6 cores, which was within their real-time budget.
 So the optimizing compiler got 0.1 cores, and the caches loaded 4 to 9 MB a second. I first blamed the budget for cache loads; raising it from 0.2 to 0.35 cores changed nothing.
 
-The loops now lose the priority above half of the cores while a compiler with under 20 s of work starves. That rule has a unit test, but **its gain is not measured**.
+The loops now lose the priority above half of the cores while a compiler with under 20 s of work starves. That rule has a unit test, but **its gain is not measured**: with it and a warm-up of 30 s, the site still answered only 17,400 of 20,000 a second in the first minute.
 For the same reason the warm-up was not shortened to 30 s.
 
 ## Cold successors
