@@ -96,7 +96,7 @@ The 300 s ended while the hot site was still restarting. I stopped the cluster t
 The hot site stopped in the second in which `hq-2` became warm. A pause until the standby has its own leaders back is the next thing to try.
 
 **A client that does not ask `/ready` still collapses.** On three sites of one node, an upgrade of 3f6d56db6 at 13,700 operations a second missed 25% of 170 s, in one run with every answer right.
-Nothing was missed until the hot node had restarted. That client returns as soon as one probe connection works, and the cold node then accepts 16 sessions. That probably explains the next 40 s, with 660 to 11,000 reads a second and no transfer.
+Nothing was missed until the hot node had restarted. That client returns once one probe connection has worked for 3 s, and the cold node then accepts 16 sessions. That probably explains the next 40 s, with 660 to 11,000 reads a second and no transfer.
 The 30 s after them, in which the third node restarted, were no better. The nodes' logs were not kept. Admitting only superusers while cold would fail such a probe, unless it is a superuser's too, as here.
 
 ## Cold code under real-time loops
