@@ -65,6 +65,18 @@ I also tried a power of the utilization on these and the earlier points, by hand
 |---|---|---|---|---|
 | One of one core | 13,000 | 11,800 to 12,900 | 12,100 to 13,500, from 6,000/s on | One run of `capacity`, polled every 5 s. The node had been at that peak once before. With cold code, it predicted 6,800 for 10 s. |
 | The same, at the standby after the site was killed | 9,800 before the first misses; 12,800 in the best 5 s | 12,600 to 13,000 | | One run. The standby's compiler took 0.08 cores. |
+| Two of one core | Not reached: the generator fell behind at 11,000 to 14,000, with the nodes 77 and 65% busy. It was 18,700 earlier. | 22,100 to 23,600 | 14,100 to 19,600 | One run |
+| One of two cores | Not reached: the generator fell behind at 17,000. It was 24,000 earlier. | 19,800 | About 23,000 | Computed from one run's points and thread times |
+| Two of two cores, `deep` | 34,000 on that day's build, and 40,000 earlier | About 39,000 | Not asked | Computed from the model's work per operation |
+
+**So 20% is shown by measurement for one shape only.** With its site lost, it is 0 to 33% too high. The others are within 26% of capacities from other runs, and the default factor was chosen with the first shape, the last and that of two cores.
+Four cores cannot saturate a larger site beside its followers and its generator. The prediction varies by a third once the rate nears the capacity, since the sampled rate lags.
+It is 0 or far too low for about 15 s while cold code saturates a node that does not report itself as cold.
+
+### Audits
+
+Not changed. Beside the tellers they took 8 to 18 times their prediction. From the code, the model gives a busy node of two cores at least 0.4 cores, and 0.8 at payday's load, whereas the background budget leaves it 0.35.
+That explains a factor of two. Column blocks are also priced as cached, and restarts for slow nodes not at all. A change would alter the choice of plans, and I had no cluster of that size to check it on.
 
 ### Fitting
 

@@ -26,6 +26,37 @@ Seven sites of one node ran with the quick compiler, on four cores that they sha
 - `column-update` needs a new cluster for each run. On the first one's cluster, two further runs took 96 and 101 ms: the back-off after a rewrite knows a table only by its name.
   One run took 34.6 ms beside a build on the same cores, and was stopped before its `expert` half.
 
+## Measured again, after the thresholds were merged
+
+Three such clusters of ae556c54c shared four cores, with seeds 1 to 3. My own tests and a build ran on those cores during all but the spikes. The two scenarios that missed then ran on two new clusters, with seeds 4 and 5, without that disturbance.
+Every answer was right. `sequential` was not run.
+
+| Scenario | `joint` | `expert` | Ratio | Target |
+|---|---|---|---|---|
+| `payee-check` | 11.3, 10.0, 9.8 | 11.1, 9.4, 9.7 | 1.01 to 1.06 | 1.25: met |
+| `card-switch` | 10.1, 17.1, 13.9 | 9.8, 11.5, 13.8 | 1.03, **1.49**, 1.00 | 1.25: missed once |
+| The same, undisturbed | 6.7, 6.6 | 6.6, 6.7 | 1.01, 0.99 | |
+| `column-update` | **107.7**, 27.2, 41.4 | 26.4, 26.4, 26.6 | | 45 ms: missed once |
+| The same, undisturbed | 23.5, 23.3 | 22.6, 22.6 | | |
+| `rotating-spikes` | 21.6, 22.0, 22.4 | 15.7, 15.4, 15.5 | 1.38 to 1.44 | 1.5: met |
+
+- The card switch that missed had its layout before the measurement, and the expert's median. Its p99 was 605 ms.
+- The column update that missed began its rewrite only as the measurement did. Undisturbed, that takes about 65 of the 90 s before it. The design search now pauses for ten times a round's *elapsed* time, so busy cores delay it more than before.
+  I suspect that, and did not confirm it.
+
+### A workload that nothing was tuned for
+
+Each of six sites reads and picks its own stock, reads the stock of a distant partner, and updates that partner's shipments, which are children of the stock rows. pgbench sent 56 requests a second per site, in one run on a shared machine.
+The stored sums equalled the acknowledged updates; reads were not checked.
+
+| Layout | Mean | Own read | Pick | Partner's read | Shipment |
+|---|---|---|---|---|---|
+| Regional | 55.9 ms | 2.4 | 39.0 | 82.2 | 116.1 |
+| `joint`, after 90 s, six splits and twelve moves | 11.8 ms | 0.8 | 99.9 | 0.9 | 26.9 |
+| Forced, as I had chosen it beforehand | 11.5 ms | 0.9 | 99.7 | 1.0 | 27.1 |
+
+The allocator found that layout: a read lease on the stock at the partner, and the shipments led there. Picks pay for the lease, as `set_commit_limit` would prevent.
+
 ## Measured earlier, with pgbench
 
 Seven sites of one node ran on two cores of a shared machine, under open-loop pgbench, which checks no answers. Each figure is the mean response time of one run. Those of 0.6.0 are from an earlier day.
