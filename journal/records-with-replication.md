@@ -43,7 +43,7 @@ The read's cause is not known, and it has no reproduction.
 | Reads got 57P03 during the split of a group with 41 voters. | Fixed in 7d85871e8 |
 | A group missed a block's round in 3 of 459 seeds on f4d2e88d. | Fixed in de7101862, but [another cause remains](bugs/unproven-snapshot-gets-57p03.md) |
 | Identity columns and foreign keys' actions replicate differently from PostgreSQL. | [Open](bugs/replication-differences.md) |
-| A subscription needs extra round trips for each update of a primary key. With about 5% of such changes, its lag reached 230 s. | Open |
+| A subscription needs extra round trips for each update of a primary key. With about 5% of such changes, its lag reached 230 s. | [Open for referenced tables](subscriptions.md#what-remains) |
 
 The comparisons had 48 cases of `pgoutput`, 45 of subscriptions, 60 seeds of pipelined upserts and at least 19 of random migrations. Six more of the latter differed only in a swap of columns under `REPLICA IDENTITY FULL`.
 

@@ -60,4 +60,7 @@ Now the first execution is followed by one lookup for all that have arrived, and
 
 ## What remains
 
+A change of a key needs a statement of its own, with its round trips, unless it can be a deletion and an insertion: the table is not referenced, and has no trigger or further column here.
+Before that exception, a tester's workload with many such changes [lagged by 230 s](records-with-replication.md); it was not repeated.
+
 One node applies a subscription, and one stream feeds its copy. At the rate above, 2 billion rows would take over four hours; several subscriptions with row filters can divide that, which is not measured.

@@ -4,10 +4,10 @@ Both were found by running the same statements with Muro and with PostgreSQL 15.
 
 ## A subscription stops at a renumbered identity column
 
-- **Symptom:** after `UPDATE t SET id = DEFAULT` at the source, on a column with `GENERATED ALWAYS AS IDENTITY`, the subscription stops with P0002. PostgreSQL's subscriber applies it. Nothing is lost.
+- **Symptom:** after `UPDATE t SET id = DEFAULT` at the source, on a column with `GENERATED ALWAYS AS IDENTITY` that is no key, or whose table is referenced, the subscription stops with P0002. PostgreSQL's subscriber applies it. Nothing is lost.
 - **Cause:** `TableStatements` applies changes as SQL, and no `UPDATE` may assign a value to such a column.
 - **Workaround, not tried:** make the column `GENERATED BY DEFAULT` until the cutover.
-- **Test:** `SubscriptionTest.followsANewValueOfAnIdentityColumn`, an expected failure.
+- **Test:** `SubscriptionTest.followsANewValueOfAReferencedIdentityColumn`, an expected failure.
 
 ## A foreign key's action ignores the replica identity
 

@@ -91,16 +91,28 @@ class SubscriptionTest extends RoundTripTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "replication-differences", message = "changing a GENERATED ALWAYS column")
   void followsANewValueOfAnIdentityColumn() {
-    createSchema("renumbered", "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)");
-    subscribe("renumbered");
+    assertRenumberingIsFollowed("renumbered", "");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replication-differences", message = "changing a GENERATED ALWAYS column")
+  void followsANewValueOfAReferencedIdentityColumn() {
+    assertRenumberingIsFollowed(
+        "referenced", "CREATE TABLE children (id int PRIMARY KEY REFERENCES t)");
+  }
+
+  private static void assertRenumberingIsFollowed(String name, String otherDefinitions) {
+    createSchema(
+        name,
+        "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); " + otherDefinitions);
+    subscribe(name);
     try {
       runSql(postgres, "INSERT INTO t DEFAULT VALUES", "UPDATE t SET id = DEFAULT");
-      waitUntilApplied(postgres, muro, "renumbered");
+      waitUntilApplied(postgres, muro, name);
       assertEqualTables(postgres, muro, "t");
     } finally {
-      dropSubscription("renumbered");
+      dropSubscription(name);
     }
   }
 

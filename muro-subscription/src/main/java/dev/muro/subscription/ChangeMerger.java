@@ -49,6 +49,18 @@ final class ChangeMerger {
               > relation.columnNames().size();
     }
 
+    /**
+     * Returns whether a deletion and an insertion, which merge, can stand for a change of a key.
+     */
+    boolean mayReinsert(SourceChange.Row after) {
+      return !keepsOrder
+          && !hasTriggers
+          && !hasOwnColumns
+          && after.omittedColumns().isEmpty()
+          && !statements.getKeyColumns().isEmpty()
+          && !statements.getTarget().isReferenced();
+    }
+
     void insertRows() {
       List<SourceChange.Row> rows = new ArrayList<>(keylessInsertions);
       rows.addAll(selectRows(false, true));
@@ -101,6 +113,11 @@ final class ChangeMerger {
     if (before != null
         && (keyColumns.isEmpty()
             || (after != null && !key.equals(after.selectValues(keyColumns))))) {
+      if (after != null && table.mayReinsert(after)) {
+        addRowChange(new SourceChange.RowChange(change.relation(), before, null));
+        addRowChange(new SourceChange.RowChange(change.relation(), null, after));
+        return;
+      }
       executeChanges();
       if (after == null) {
         table.statements.deleteRows(List.of(before));
