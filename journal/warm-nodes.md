@@ -97,7 +97,7 @@ The hot site stopped in the second in which `hq-2` became warm. A pause until th
 
 **A client that does not ask `/ready` still collapses.** On three sites of one node, an upgrade of 3f6d56db6 at 13,700 operations a second missed 25% of 170 s, in one run with every answer right.
 Nothing was missed until the hot node had restarted. That client returns once one probe connection has worked for 3 s, and the cold node then accepts 16 sessions. That probably explains the next 40 s, with 660 to 11,000 reads a second and no transfer.
-The 30 s after them, in which the third node restarted, were no better. The nodes' logs were not kept. Admitting only superusers while cold would fail such a probe, unless it is a superuser's too, as here.
+The 30 s after them, in which the third node restarted, were no better. A second run, of 35772c5dd on six idle cores at 18,300 a second, missed 27%, and its clients did get the 57P03 of a node that warms up. They still missed 60% in the 30 s after that node was warm and led again, while the third one restarted. Admitting only superusers while cold would fail such a probe, unless it is a superuser's too, as here.
 
 ## Cold code under real-time loops
 
