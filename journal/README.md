@@ -31,6 +31,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Payday with the real history](deep-payday.md)
 - [The hot site's CPU time and tail, with slices](teller-cpu-and-tail.md)
 - [Planted protocol bugs](planted-bugs.md)
+- [Power losses with column segments](power-loss-with-segments.md)
 - [Checking the promises against real processes](promise-check.md)
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)
 - [Does the bank simulation find bugs?](transaction-simulation.md)
