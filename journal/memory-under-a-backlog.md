@@ -34,6 +34,17 @@ A virtual machine of 3,983 MiB turned out to have only 500 MiB left beside an em
 The first run showed a second defect. The heap starts whole, so every start began with four minutes at the minimum, without any backlog.
 In the second, the hot site already had a read p99 of 0.3 s before the fault, and the standby's node loop stalled for 1 s after its election. The target of 0.01% needs a quiet machine to be judged.
 
+## On an idle machine
+
+Two runs of `bin/compare-builds run . D outage --seconds 120` on `deep`, with 35772c5dd and seed 31878. They had no stand-in for the full bank's hints, and no older build ran beside them. Every answer was right.
+
+| | First | Second | Target |
+|---|---|---|---|
+| Missed | 1 operation, 0.0001% | The same | 0.01% |
+| The other sites were served again after | 1.65 s | **2.69 s** | 2 s |
+| The displaced clients' reads had home latency after | 3 s | 4 s | 5 s |
+| The slowest operation at the return | 0.44 s | 0.45 s | 1 s |
+
 ## One cache in place of two
 
 Not built. The table of recent results has 13% of the heap's size, 213 MiB, and already gives seven eighths of that to the spans when they are short: in the run above, each node's limit rose by 120 to 250 MiB one minute into the run, which is that rule's period.

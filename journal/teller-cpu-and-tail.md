@@ -26,6 +26,24 @@ The read p99 follows the sessions' load, whichever build it is: about 1 ms up to
 
 On a shared machine, where the generator lagged too much for latencies, each of those two alone missed nothing. With eviction the leader took 1.45 cores. With documents it took 1.91, of which 0.19 were compaction and 0.11 the collector. `burst` was not run.
 
+## A later build
+
+bf42db9df adds the changes to hints, overload, large loads, the allocator and logical replication. It alternated with f4d2e88d on another idle machine, with seed 5856, on data that f4d2e88d had loaded. Nothing was missed, and every answer was right.
+
+| At the hot site's peak, three runs | f4d2e88d | bf42db9df | Target |
+|---|---|---|---|
+| Home read, p99, ms | 3.5, 0.96, 114 | **1.0, 1.2, 1.4** | 2 |
+| Home transfer above its baseline, p99, ms | 19, 5.1, 50 | **5.7, 8.8, 6.6** | 8 |
+| The interactive one | 29, 8.2, 74 | 11, 17, 12 | 8 |
+| Remote read | 7.6, 2.7, 114 | 3.4, 4.5, 3.4 | 5 |
+| Cross-region transfer | 16, 4.8, 74 | 6.9, 11, 5.8 | 8 |
+| Busy cores of the hot leader, of which sessions and node loop | 1.53 to 1.67; 0.67 to 0.76; 0.58 to 0.61 | 1.54 to 1.64; 0.69 to 0.71; 0.58 to 0.60 | |
+| Leader moves | 5, 3, 3 | 1, 1, 1 | |
+| The slowest audit's median, s | 2.4, 2.6, 2.3 | 1.9, 2.0, 2.0 | |
+
+The new build had no bad run, but the old one's best run beats all three, and the leader's CPU time is the same. Three runs do not show which change, if any, removed the bad ones.
+A session loop's thread was replaced once in each build, so that is not new: in the old build's third run, whose worst 10 s had a p99 of 445 ms, and in the new one's first, without an effect.
+
 ## Against PostgreSQL
 
 **Muro served 1.5 times as many operations per core, where the target is 2.** Each system ran once, alone on two cores of the shared Xeon, with one copy and fsync. `muro bench steady` sent 5,000 operations/s on 64 connections,
